@@ -7,6 +7,7 @@ import baton.abi.values.RunnerThread;
 import baton.conformance.faults.FaultCampaign;
 import baton.simulator.cluster.FillSimulation;
 import baton.simulator.cluster.LastingFault;
+import baton.simulator.cluster.SpoolSimulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -56,7 +57,9 @@ class SchedulerPlantedBugsTest {
           "POLLS",
           100,
           "FILLS",
-          300);
+          300,
+          "SPOOLS",
+          3_000);
 
   /** Begins the name of a campaign under one {@link LastingFault}. */
   private static final String LASTING = "LASTING_";
@@ -136,6 +139,8 @@ class SchedulerPlantedBugsTest {
         try {
           if (campaign.equals("FILLS")) {
             new FillSimulation(seed).run();
+          } else if (campaign.equals("SPOOLS")) {
+            new SpoolSimulation(seed).run();
           } else if (campaign.startsWith(LASTING)) {
             new FaultCampaign()
                 .runLasting(seed, LastingFault.valueOf(campaign.substring(LASTING.length())));

@@ -79,8 +79,7 @@ final class FaultInjector {
               chance -> cluster.network.flakiness = chance,
               eventLoop.span(1, 200) / 1000.0);
       case CUT_FROM_LOG -> victim.cutFromLogUntil = eventLoop.now() + micros;
-      case LOG_OUTAGE ->
-          IntStream.range(0, Streams.COUNT).forEach(stream -> cluster.log.takeDown(stream, micros));
+      case LOG_OUTAGE -> takeLogDown(micros);
       case STREAM_OUTAGE -> cluster.log.takeDown(eventLoop.random.nextInt(Streams.COUNT), micros);
       case FLAKY_LOG ->
           during(
@@ -104,6 +103,14 @@ final class FaultInjector {
     if (!eventLoop.chance(0.1)) {
       eventLoop.after(micros, machine::start);
     }
+  }
+
+  private void takeLogDown(long micros) {
+    IntStream.range(0, Streams.COUNT).forEach(stream -> cluster.log.takeDown(stream, micros));
+    cluster
+        .log
+        .spools()
+        .ifPresent(spools -> SimulatedSpools.NODES.forEach(node -> spools.restart(node, micros)));
   }
 
   private void fillDisk(SimulatedMachine machine, long micros) {

@@ -100,6 +100,10 @@ public final class FaultSimulation {
       // Not drawn either. After a fault, such workers replay in slices.
       cluster.settings = cluster.settings.with("budgetBytes", 16_384L << seed / 3 % 3);
     }
+    if (seed % 17 % 2 == 1) { // Not drawn. The other seeds have a Kafka without spools.
+      cluster.settings = cluster.settings.with("commitByMajority", true);
+      var _ = cluster.log.addSpools();
+    }
     cluster.isRestored = seed % 13 < 3; // Not drawn either.
     cluster.zoneCount = 1 + (int) (seed / 4 % 3); // Not drawn, so that it changes no seed's faults.
     cluster.workersPerMachine = cluster.zoneCount == 1 ? 1 + (int) (seed / 12 % 2) : 1;
@@ -218,6 +222,7 @@ public final class FaultSimulation {
     FaultInjector injector = new FaultInjector(cluster, oracle, clients);
     clients.sendOver(micros);
     beneath.accept(micros);
+    cluster.log.spools().ifPresent(spools -> spools.sufferFor(micros));
     FaultSchedule schedule = new FaultSchedule(cluster, injector, faults, micros);
     schedule.start();
     schedule.crashAfterEach(aimedPaths);

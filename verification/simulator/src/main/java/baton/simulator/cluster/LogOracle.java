@@ -11,6 +11,7 @@ import baton.engine.cluster.control.LargestWorker;
 import baton.engine.cluster.control.LastBlobs;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.OpenSpools;
 import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Roster;
@@ -74,6 +75,7 @@ final class LogOracle {
   private final Set<Integer> releasesRun = new HashSet<>();
   private final SimulatedWorkload.Reference reference;
   private final SimulatedReceiver receiver;
+  private final SpoolJudge spoolJudge = new SpoolJudge(this::committed);
   private long generation = -1;
   private long lastCommitted = -1;
   private long position;
@@ -96,6 +98,7 @@ final class LogOracle {
     workload.calls().forEach(call -> callIndexes.put(call.requestId(), callIndexes.size()));
     reference = workload.newReference();
     receiver = new SimulatedReceiver(eventLoop, workload, reference);
+    log.spools().ifPresent(spools -> spools.observer = spoolJudge);
     log.observeControl(
         (bytes, offset) -> landed(ControlRecord.from(new Log.Entry(offset, bytes)), offset));
   }
@@ -220,7 +223,7 @@ final class LogOracle {
       case ControlRecord.LeaderAppend append
           when append.generation() == generation && append.previous() == lastCommitted -> {
         lastCommitted = offset;
-        append.entries().forEach(this::committed);
+        append.entries().forEach(spoolJudge::inControlStream);
       }
       case ControlRecord.LeaderAppend append ->
           eventLoop.count(
@@ -245,7 +248,12 @@ final class LogOracle {
       }
       case UnfinishedBase base when !base.finished().isEmpty() ->
           slicedNumber = base.start().number();
-      case AgreedSettings _, LargestWorker _, LastBlobs _, Restored _, UnfinishedBase _ -> {}
+      case AgreedSettings _,
+          LargestWorker _,
+          LastBlobs _,
+          OpenSpools _,
+          Restored _,
+          UnfinishedBase _ -> {}
       case Timeline next -> {
         timeline = next;
         require(
@@ -254,6 +262,7 @@ final class LogOracle {
                     .allMatch(epoch -> epoch.firstTimeMillis() <= snapshot.timeMillis()),
             "a snapshot is older than its epoch");
       }
+
       case Quarantine next -> quarantineObserver.accept(next);
       case Roster next -> {
         int nextRelease = bytesOf(next.code().blobRef())[0];

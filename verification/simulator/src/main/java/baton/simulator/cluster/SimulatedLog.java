@@ -6,10 +6,12 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.LostRecords;
+import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.Streams;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -31,6 +33,9 @@ final class SimulatedLog {
   private final long[] epochs = new long[Streams.COUNT];
   private ObjLongConsumer<byte[]> controlObserver = (_, _) -> {};
   private long appendCount;
+
+  /** Null unless the log has any. */
+  private SimulatedSpools spools;
 
   /** The chance of each kind of mishap, in each call. */
   double flakiness;
@@ -74,6 +79,15 @@ final class SimulatedLog {
 
   void observeControl(ObjLongConsumer<byte[]> observer) {
     controlObserver = observer;
+  }
+
+  SimulatedSpools addSpools() {
+    spools = new SimulatedSpools(eventLoop);
+    return spools;
+  }
+
+  Optional<SimulatedSpools> spools() {
+    return Optional.ofNullable(spools);
   }
 
   long wallMillis() {
@@ -160,7 +174,12 @@ final class SimulatedLog {
    * One client's view. {@code timedOut} is told of each call that would have taken long to fail.
    */
   Log connect(BooleanSupplier isCutOff, Runnable timedOut) {
-    return new Connection(isCutOff, timedOut);
+    return connect(isCutOff, _ -> isCutOff.getAsBoolean(), timedOut);
+  }
+
+  /** Likewise, for a client that may be cut off from the streams alone, or from some spools. */
+  Log connect(BooleanSupplier isCutOff, IntPredicate isCutFromSpool, Runnable timedOut) {
+    return new Connection(isCutOff, isCutFromSpool, timedOut);
   }
 
   boolean isHealthy() {
@@ -183,14 +202,16 @@ final class SimulatedLog {
 
   private final class Connection implements Log {
     private final BooleanSupplier isCutOff;
+    private final IntPredicate isCutFromSpool;
     private final Runnable timedOut;
     private final long[] confirmedEnds = new long[Streams.COUNT];
     private final long[] appendedEnds = new long[Streams.COUNT];
     private final LostRecords.Sample[] expected = new LostRecords.Sample[Streams.COUNT];
     private Consumer<LostRecords> lossListener = _ -> {};
 
-    Connection(BooleanSupplier isCutOff, Runnable timedOut) {
+    Connection(BooleanSupplier isCutOff, IntPredicate isCutFromSpool, Runnable timedOut) {
       this.isCutOff = isCutOff;
+      this.isCutFromSpool = isCutFromSpool;
       this.timedOut = timedOut;
     }
 
@@ -325,6 +346,20 @@ final class SimulatedLog {
             Streams.isRestored(stream) ? "log_trims_of_deltas" : "log_trims_of_input", 1);
         starts[stream] = beforeOffset - kept;
       }
+    }
+
+    @Override
+    public List<Integer> prepareSpools() {
+      return spools == null ? List.of() : SimulatedSpools.NODES;
+    }
+
+    @Override
+    public Spool spool(int node) {
+      return spools.connect(
+          node,
+          each -> isCutFromSpool.test(each) || eventLoop.chance(flakiness),
+          () -> eventLoop.chance(flakiness / 20),
+          timedOut);
     }
 
     private byte[] fetch(int stream, long offset) {

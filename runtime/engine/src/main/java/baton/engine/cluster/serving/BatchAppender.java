@@ -24,8 +24,6 @@ final class BatchAppender {
    */
   private static final int INLINE_FACTOR_FOR_A_TICK = 5;
 
-  private static final int LARGEST_INLINE_BYTES = Log.MAX_RECORD_BYTES / 4;
-
   private final InputAppends appends;
   private final int maxInlineBytes;
   private final Consumer<SchedulerControl.Closed> leader;
@@ -38,11 +36,10 @@ final class BatchAppender {
     this.leader = leader;
     appends = new InputAppends(context, context.channel().self(), 1);
     BatchSettings settings = context.settings().batches();
-    // An append here waits for the slowest log node, which a spooled manifest does not.
+
     maxInlineBytes =
-        settings.usesSpoolsAt(context.channel().roster().version())
-            ? LARGEST_INLINE_BYTES
-            : Math.min(settings.maxInlineBytes(), LARGEST_INLINE_BYTES);
+        Math.min(
+            settings.inlineBytesAt(context.channel().roster().version()), Log.MAX_RECORD_BYTES / 4);
   }
 
   void add(BatchReport report) {

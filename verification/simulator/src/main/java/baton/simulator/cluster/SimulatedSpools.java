@@ -1,0 +1,246 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.EventLoop.MILLI;
+import static baton.simulator.cluster.EventLoop.SECOND;
+
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Spool;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The spools of three log nodes. A node may restart at any moment, and one of them then on an old,
+ * empty or damaged disk. An append that fails may still land, unless its node restarts first.
+ */
+final class SimulatedSpools {
+  static final List<Integer> NODES = List.of(0, 1, 2);
+
+  interface Observer {
+    /**
+     * Told of each record that has only records of its own connection between it and their first.
+     */
+    void landedInTurn(int node, long epoch, byte[] record);
+
+    /** Told of each record that a trim drops. */
+    default void trimmed(byte[] record) {}
+  }
+
+  private record Disk(List<byte[]> records, int start) {}
+
+  private static final class Node {
+    final List<Disk> copies = new ArrayList<>(List.of(new Disk(List.of(), 0)));
+    List<byte[]> records = new ArrayList<>();
+    int start;
+    long epoch;
+    int runCount;
+    long downUntil;
+  }
+
+  Observer observer = (_, _, _) -> {};
+
+  /** Lets other events run before each call, as they may between the calls of one job. */
+  Runnable beforeCall = () -> {};
+
+  private final EventLoop eventLoop;
+  private final List<Node> nodes =
+      IntStream.range(0, NODES.size()).mapToObj(_ -> new Node()).toList();
+
+  /** The protocol outlasts one node whose disk cannot be trusted. */
+  private final int unsound;
+
+  private long faultsUntil;
+
+  SimulatedSpools(EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+    unsound = eventLoop.random.nextInt(NODES.size());
+  }
+
+  /** Strikes nodes at random for that long. Each is back within a second of the end. */
+  void sufferFor(long micros) {
+    faultsUntil = eventLoop.now() + micros;
+    for (int count = eventLoop.random.nextInt(12); count > 0; count--) {
+      int node = eventLoop.random.nextInt(NODES.size());
+      long delay = eventLoop.random.nextLong(micros);
+      eventLoop.after(Math.max(0, delay - eventLoop.span(MILLI, SECOND)), () -> copyDisk(node));
+      if (eventLoop.chance(0.2)) {
+        eventLoop.after(delay, () -> nodes.get(node).epoch++); // Kafka fenced it for a moment.
+      } else {
+        eventLoop.after(delay, () -> restart(node, eventLoop.span(MILLI, SECOND)));
+      }
+    }
+  }
+
+  void restart(int index, long micros) {
+    Node node = nodes.get(index);
+    node.downUntil = Math.max(node.downUntil, eventLoop.now() + micros);
+    node.runCount++;
+    node.epoch++;
+    eventLoop.trace("fault", "log node " + index + " restarts");
+    if (index == unsound) {
+      Disk disk = harmedDisk(node);
+      node.records = new ArrayList<>(disk.records());
+      node.start = disk.start();
+    }
+  }
+
+  /**
+   * @param fails asked at each call, with the node
+   * @param timedOut told of each call that would have taken long to fail
+   */
+  Spool connect(int node, IntPredicate fails, BooleanSupplier damages, Runnable timedOut) {
+    return new Connection(node, fails, damages, timedOut);
+  }
+
+  private void copyDisk(int index) {
+    Node node = nodes.get(index);
+    node.copies.add(new Disk(List.copyOf(node.records), node.start));
+  }
+
+  private Disk harmedDisk(Node node) {
+    switch (eventLoop.random.nextInt(4)) {
+      case 0 -> {
+        eventLoop.count("spools_emptied", 1);
+        return node.copies.getFirst();
+      }
+      case 1 -> {
+        eventLoop.count("spools_damaged", 1); // Its node cuts it off at the damage.
+        int end = Math.max(0, node.records.size() - eventLoop.random.nextInt(8));
+        return new Disk(node.records.subList(0, end), Math.min(node.start, end));
+      }
+      default -> {
+        eventLoop.count("spools_put_back", 1);
+        return eventLoop.chance(0.7)
+            ? node.copies.getLast()
+            : node.copies.get(eventLoop.random.nextInt(node.copies.size()));
+      }
+    }
+  }
+
+  private final class Connection implements Spool {
+    private static final int NONE = -1;
+
+    private final int index;
+    private final Node node;
+    private final IntPredicate fails;
+    private final BooleanSupplier damages;
+    private final Runnable timedOut;
+    private int runCount = NONE;
+    private long epoch;
+    private int nextOffset = NONE;
+    private boolean isInTurn = true;
+    private boolean isBroken;
+
+    Connection(int index, IntPredicate fails, BooleanSupplier damages, Runnable timedOut) {
+      this.index = index;
+      this.fails = fails;
+      this.damages = damages;
+      this.timedOut = timedOut;
+      node = nodes.get(index);
+    }
+
+    @Override
+    public long epoch() {
+      call(() -> {});
+      return epoch;
+    }
+
+    @Override
+    public long append(byte[] record) {
+      call(() -> land(record));
+      if (nextOffset == NONE
+          && index == unsound
+          && eventLoop.now() < faultsUntil
+          && eventLoop.chance(0.1)) {
+        // The worst moment: the disk comes back without a seal that was acknowledged.
+        copyDisk(index);
+        eventLoop.after(eventLoop.span(MILLI, 100 * MILLI), () -> restart(index, MILLI));
+      }
+      return land(record);
+    }
+
+    @Override
+    public long appendInNewFile(byte[] record) {
+      return append(record);
+    }
+
+    @Override
+    public List<byte[]> readFrom(long offset) {
+      call(() -> {});
+      if (node.epoch != epoch) {
+        throw failure();
+      }
+      return node.records.stream().skip(Math.max(offset, node.start)).map(this::fetch).toList();
+    }
+
+    @Override
+    public void trim(long beforeOffset) {
+      call(() -> drop(beforeOffset));
+      drop(beforeOffset);
+    }
+
+    @Override
+    public void close() {
+      isBroken = true;
+    }
+
+    /** If the call fails, its request may still be under way. */
+    private void call(Runnable request) {
+      beforeCall.run();
+      boolean isConnected = runCount != NONE;
+      if (isBroken
+          || eventLoop.now() < node.downUntil
+          || (isConnected && runCount != node.runCount)) {
+        throw failure();
+      } else if (fails.test(index)) {
+        if (isConnected && eventLoop.chance(0.5)) {
+          eventLoop.after(eventLoop.span(MILLI, 3 * SECOND), () -> arrivesLate(request));
+        }
+        timedOut.run();
+        throw failure();
+      } else if (!isConnected) {
+        runCount = node.runCount;
+        epoch = node.epoch;
+      }
+    }
+
+    private void arrivesLate(Runnable request) {
+      if (runCount == node.runCount) {
+        request.run();
+      }
+    }
+
+    private long land(byte[] record) {
+      int offset = node.records.size();
+      isInTurn &= nextOffset == NONE || nextOffset == offset;
+      nextOffset = offset + 1;
+      node.records.add(record);
+      if (isInTurn) {
+        observer.landedInTurn(index, epoch, record);
+      }
+      return offset;
+    }
+
+    private void drop(long beforeOffset) {
+      int start = Math.clamp(beforeOffset, node.start, node.records.size());
+      node.records.subList(node.start, start).forEach(observer::trimmed);
+      node.start = start;
+    }
+
+    private byte[] fetch(byte[] record) {
+      if (!damages.getAsBoolean()) {
+        return record;
+      }
+      byte[] damaged = record.clone();
+      damaged[eventLoop.random.nextInt(damaged.length)] ^= 1;
+      return damaged;
+    }
+
+    private LogUnavailable failure() {
+      isBroken = true;
+      return new LogUnavailable("the spool did not answer");
+    }
+  }
+}

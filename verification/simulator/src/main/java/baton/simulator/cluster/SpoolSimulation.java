@@ -1,0 +1,300 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.EventLoop.MILLI;
+import static baton.simulator.cluster.EventLoop.SECOND;
+import static baton.simulator.cluster.LogOracle.require;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.IdRules;
+import baton.engine.cluster.control.AcknowledgedState;
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlLogWriter;
+import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.SpoolTakeover;
+import baton.engine.cluster.format.Payload;
+import baton.engine.cluster.membership.Founding;
+import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.Job;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Platform;
+import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.support.Telemetry;
+import baton.engine.cluster.support.WorkerClock;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One seed of the commit protocol alone: the real writer, takeover and reader, with no scheduler.
+ * Deposed leaders keep running, every job may be late, and log nodes restart. A seed is thus far
+ * more hostile than one of {@link FaultSimulation}, and far shorter.
+ *
+ * <p>It fails if an acknowledged manifest is missing from the last leader's log, or from what a
+ * reader saw that began after the acknowledgment, or if no leader can begin once all is calm.
+ */
+public final class SpoolSimulation {
+  private static final long STORM_MICROS = 6 * SECOND;
+  private static final int READ_COUNT = 12;
+
+  /** Two of these do not fit one record of the control stream. */
+  private static final byte[] LARGE_INPUT = new byte[ControlLogWriter.MAX_MANIFEST_BYTES * 2 / 3];
+
+  /** A batch's digest tells it from any other at its position. */
+  private record Acknowledged(long position, long digest) {}
+
+  private final EventLoop eventLoop;
+  private final SimulatedLog log;
+  private final SimulatedSpools spools;
+  private final List<Acknowledged> acknowledged = new ArrayList<>();
+  private final List<Leader> leaders = new ArrayList<>();
+  private final SpoolJudge judge = new SpoolJudge(_ -> {});
+  private final double lateChance;
+  private final double largeChance;
+  private long generation = ControlLogState.NO_GENERATION;
+  private long lastCommitted;
+  private boolean isCalm;
+
+  public SpoolSimulation(long seed) {
+    eventLoop = new EventLoop(seed, null);
+    log = new SimulatedLog(eventLoop);
+    spools = log.addSpools();
+    lateChance = eventLoop.span(5, 250) / 1_000.0;
+    largeChance = eventLoop.chance(0.1) ? 0.2 : 0;
+    spools.observer = judge;
+    log.observeControl(
+        (bytes, offset) -> landed(ControlRecord.from(new Log.Entry(offset, bytes)), offset));
+  }
+
+  /** Throws at any violation. Returns how often each rare thing happened. */
+  public Map<String, Long> run() {
+    Founding.attempt(log.connect(() -> false, () -> {}), new byte[1], 1);
+    log.flakiness = eventLoop.chance(0.5) ? 0 : 0.01;
+    spools.sufferFor(STORM_MICROS);
+    startLeader();
+    for (int count = eventLoop.random.nextInt(1, 8); count > 0; count--) {
+      eventLoop.after(eventLoop.random.nextLong(STORM_MICROS), this::startLeader);
+    }
+    for (int count = eventLoop.random.nextInt(4); count > 0; count--) {
+      eventLoop.after(
+          eventLoop.random.nextLong(STORM_MICROS),
+          () -> log.takeDown(Streams.CONTROL, eventLoop.span(10 * MILLI, SECOND)));
+    }
+    while (eventLoop.now() < STORM_MICROS) {
+      eventLoop.runFor(eventLoop.random.nextLong(2 * STORM_MICROS / READ_COUNT));
+      read();
+    }
+    isCalm = true;
+    log.flakiness = 0;
+    leaders.forEach(Leader::stop);
+    eventLoop.runFor(11 * SECOND); // So that no late claim deposes the last leader.
+    List<Acknowledged> owed = List.copyOf(acknowledged);
+    Leader last = startLeader();
+    require(eventLoop.runUntil(() -> last.isLeading, 5 * SECOND), "no leader began");
+    last.stop();
+    requireAll(
+        owed, AcknowledgedState.read(log.connect(() -> false, () -> {})).copied(), "the log");
+    return eventLoop.counters;
+  }
+
+  private void landed(ControlRecord record, long offset) {
+    if (record instanceof ControlRecord.Claim claim && claim.deposes() == generation) {
+      generation = lastCommitted = offset;
+    } else if (record instanceof ControlRecord.LeaderAppend append
+        && append.generation() == generation
+        && append.previous() == lastCommitted) {
+      lastCommitted = offset;
+      append.entries().forEach(judge::inControlStream);
+    }
+  }
+
+  private Leader startLeader() {
+    leaders.add(new Leader());
+    return leaders.getLast();
+  }
+
+  /** As a backup or a witness reads. Time passes between its calls, so no event may call this. */
+  private void read() {
+    List<Acknowledged> owed = List.copyOf(acknowledged);
+    int unreached = eventLoop.random.nextInt(2 * SimulatedSpools.NODES.size());
+    Log connection = log.connect(() -> false, node -> node == unreached, () -> {});
+    spools.beforeCall = this::passTime;
+    try {
+      requireAll(owed, AcknowledgedState.read(connection).whole(), "a read");
+      eventLoop.count("reads_checked", 1);
+    } catch (LogUnavailable _) {
+      eventLoop.count("reads_refused", 1);
+    } finally {
+      spools.beforeCall = () -> {};
+    }
+  }
+
+  private void passTime() {
+    spools.beforeCall = () -> {};
+    eventLoop.runFor(eventLoop.chance(0.2) ? eventLoop.random.nextLong(2 * SECOND) : MILLI);
+    spools.beforeCall = this::passTime;
+  }
+
+  private static void requireAll(List<Acknowledged> owed, ControlLogState state, String what) {
+    List<LoggedBatch> batches = state.batches();
+    for (Acknowledged each : owed) {
+      require(
+          each.position() < batches.size()
+              && batches.get((int) each.position()).digest() == each.digest(),
+          what + " lacks an acknowledged manifest");
+    }
+  }
+
+  private long delayMicros() {
+    return !isCalm && eventLoop.chance(lateChance)
+        ? eventLoop.span(5 * MILLI, eventLoop.chance(0.1) ? 4 * SECOND : 300 * MILLI)
+        : eventLoop.random.nextLong(2 * MILLI);
+  }
+
+  /** It claims the next generation, and commits manifests of one position each. */
+  private final class Leader {
+    private final ClusterMember self =
+        new ClusterMember("leader" + leaders.size(), "leader:1", "", 0);
+    private final int unreached =
+        isCalm ? -1 : eventLoop.random.nextInt(2 * SimulatedSpools.NODES.size());
+
+    /** From then on it reaches only the spools, and so never hears that it is deposed. */
+    private final long cutOffAt =
+        isCalm || eventLoop.chance(0.5)
+            ? Long.MAX_VALUE
+            : eventLoop.now() + eventLoop.random.nextLong(3 * SECOND);
+
+    private final Log connection =
+        log.connect(() -> eventLoop.now() >= cutOffAt, node -> node == unreached, () -> {});
+    private final Platform platform = newPlatform();
+    private final WorkerClock clock = new WorkerClock(platform);
+    private final Telemetry telemetry = new Telemetry(platform, Long.MAX_VALUE);
+    private final Jobs jobs = newJobs();
+    private SpoolTakeover takeover;
+    private ControlLogWriter writer;
+    private long position;
+    private boolean isLeading;
+    private boolean isStopped;
+
+    Leader() {
+      jobs.insist(
+          _ -> {
+            new ControlRecord.Claim(ControlLogState.read(connection).generation(), self)
+                .appendTo(connection);
+            connection.confirmEnd(Streams.CONTROL);
+            return ControlLogState.read(connection);
+          },
+          this::claimed);
+      tick();
+      if (!isCalm) {
+        eventLoop.after(eventLoop.span(300 * MILLI, STORM_MICROS), this::end);
+      }
+    }
+
+    void stop() {
+      if (!isStopped) {
+        isStopped = true;
+        telemetry.counters().forEach(eventLoop::count);
+      }
+    }
+
+    private void end() {
+      if (isLeading && eventLoop.chance(0.2)) {
+        var _ = writer.closeSpools();
+      } else {
+        stop();
+      }
+    }
+
+    private void claimed(ControlLogState state) {
+      if (state.isFreshlyClaimedBy(self)) {
+        writer = new ControlLogWriter(clock, telemetry, this::newJobs, connection, state);
+        takeover = new SpoolTakeover(telemetry, newJobs(), connection, state);
+        takeover.start(
+            () -> {
+              position = state.batches().size();
+              takeover.recordIn(writer);
+              writer.record(List.of(), this::lead);
+            });
+      }
+    }
+
+    private void lead() {
+      isLeading = true;
+      writer.openSpools(eventLoop.random.nextLong());
+      recordNext();
+    }
+
+    private void recordNext() {
+      if (isStopped) {
+        return;
+      }
+      Acknowledged next = new Acknowledged(position, eventLoop.random.nextLong());
+      Batch batch =
+          new Batch(position++, 0, 0, 0, Settings.DEFAULT.limits(), new IdRules(0, false));
+      List<Payload> parts =
+          eventLoop.chance(largeChance)
+              ? List.of(new Payload.InlinePayload(LARGE_INPUT))
+              : List.of();
+      writer.recordManifest(
+          List.of(Manifest.of(new LoggedBatch(batch, position, parts, next.digest(), 0))),
+          List.of(),
+          Long.MAX_VALUE,
+          () -> {
+            acknowledged.add(next);
+            eventLoop.after(eventLoop.span(100, 30 * MILLI), this::recordNext);
+          });
+    }
+
+    private void tick() {
+      if (!isStopped) {
+        clock.tick();
+        jobs.tick();
+        if (writer != null) {
+          writer.tick();
+          takeover.tick();
+        }
+        eventLoop.after(Settings.TICK_MILLIS * MILLI, this::tick);
+      }
+    }
+
+    private Jobs newJobs() {
+      return new Jobs(clock, telemetry, platform);
+    }
+
+    /** A job that has been started outlives its process, as a request on the network does. */
+    private void start(Job job) {
+      eventLoop.after(
+          delayMicros(),
+          () -> {
+            Runnable result = job.run();
+            eventLoop.after(
+                delayMicros(),
+                () -> {
+                  if (!isStopped) {
+                    result.run();
+                  }
+                });
+          });
+    }
+
+    /** The protocol needs only jobs and a clock. */
+    private Platform newPlatform() {
+      return (Platform)
+          Proxy.newProxyInstance(
+              Platform.class.getClassLoader(),
+              new Class<?>[] {Platform.class},
+              (_, method, arguments) -> {
+                if (method.getName().equals("start")) {
+                  start((Job) arguments[0]);
+                }
+                return method.getName().equals("monotonicNanos") ? 1_000 * eventLoop.now() : null;
+              });
+    }
+  }
+}
