@@ -8,5 +8,26 @@
  * code. Manifests and snapshot records share its stream. The {@code Timeline} says which generation
  * gave out each position, and which positions a restore has skipped, so that readers can tell two
  * histories apart.
+ *
+ * <p>An append to the control stream waits for every replica that is in sync. So with {@code
+ * commitByMajority} a manifest first goes to the <em>spools</em>, of which each of three log nodes
+ * has one, and is copied to the control stream behind the reply. All other entries go there alone.
+ * With no spool open, the protocol is the one above. It outlasts one old, empty or damaged disk, by
+ * these rules (journal page 489):
+ *
+ * <ol>
+ *   <li>A spool counts only once the control stream lists it, with its epoch ({@code OpenSpools}).
+ *   <li>Manifests commit in order, at two spools or in the control stream ({@code SpoolWriter}).
+ *   <li>A spool is used over one connection, and an answer counts only at the very next offset.
+ *   <li>A spool stays listed until all that it was sent is in the control stream.
+ *   <li>The winner of a claim seals a spool before it reads it ({@code SpoolTakeover}).
+ *   <li>Of each pair of listed spools it needs one whose epoch is unchanged, or else both ({@code
+ *       SpoolReadings}).
+ *   <li>It adopts the unbroken run of the last leader's manifests that follows the control stream's,
+ *       and copies those before its roster.
+ *   <li>A trim drops only what has been copied, and goes over the connection that gave the offset.
+ *   <li>Whoever needs all that was acknowledged reads the spools by rule 6, and then the control
+ *       stream ({@code AcknowledgedState}).
+ * </ol>
  */
 package baton.engine.cluster.control;
