@@ -23,8 +23,8 @@
  *   <li>The winner of a claim seals a spool before it reads it ({@code SpoolTakeover}).
  *   <li>Of each pair of listed spools it needs one whose epoch is unchanged, or else both ({@code
  *       SpoolReadings}).
- *   <li>It adopts the unbroken run of the last leader's manifests that follows the control stream's,
- *       and copies those before its roster.
+ *   <li>It adopts the unbroken run of the last leader's manifests that follows the control
+ *       stream's, and copies those before its roster.
  *   <li>A trim drops only what has been copied, and goes over the connection that gave the offset.
  *   <li>Whoever needs all that was acknowledged reads the spools by rule 6, and then the control
  *       stream ({@code AcknowledgedState}).
