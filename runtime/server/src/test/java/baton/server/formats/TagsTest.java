@@ -3,6 +3,7 @@ package baton.server.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.SpooledManifest;
 import baton.engine.cluster.serving.SchedulerControl;
 import baton.engine.cluster.storage.DeployStamp;
 import baton.engine.cluster.storage.DiskMetadata;
@@ -36,6 +37,7 @@ class TagsTest {
   private static final List<Class<?>> ROOTS =
       List.of(
           ControlRecord.class,
+          SpooledManifest.class,
           SnapshotIndex.class,
           SnapshotIndex.Batches.class,
           DiskMetadata.class,
