@@ -26,6 +26,7 @@ class FaultCampaignTest {
       restored_from_deltas stopped_by_full_disk submissions_handed_back submissions_refused
       submissions_requeued suspected_gone suspected_silent suspected_slow wiped_disk bad_frame
       dismissed_as_cut_off dismissed_as_slow straggler_held_up straggler_slow_processor
+      straggler_paused began_rest ended_rest
       slow_dismissals_put_off overworked_workers joins_held_by_network_partition
       sub_batches_capped queues_filled bases_of_several_slices
       processes_killed_by_requests schedulers_killed_by_requests innocents_running_at_a_stop

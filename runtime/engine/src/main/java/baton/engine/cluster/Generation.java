@@ -216,7 +216,11 @@ final class Generation implements MemberChannel {
     links.tick();
     memberRole.effectPermits().tick(isServing() && !mayBeDeposed());
     memberRole.tick(failover);
-    monitor.tick(memberRole.isDiskBehind(), logTroubleMillis() > 0, memberRole.stalledPercent());
+    monitor.tick(
+        memberRole.isDiskBehind(),
+        logTroubleMillis() > 0,
+        memberRole.stalledPercent(),
+        services.membership().hasRestedEnough());
     asLeader(leader -> leader.tick(monitor, isReplayAdvancing()));
     if (leaderRole != null && memberRole.isServing()) {
       clusterClock.tick();

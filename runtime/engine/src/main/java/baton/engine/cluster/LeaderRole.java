@@ -8,8 +8,10 @@ import baton.engine.cluster.health.HealthMonitor;
 import baton.engine.cluster.health.StandbyCoverage;
 import baton.engine.cluster.health.StragglerDetector;
 import baton.engine.cluster.layout.BroadcastTree;
+import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.membership.LeaderElect.InitialState;
 import baton.engine.cluster.membership.Reconfigurator;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.quarantine.QuarantineCoordinator;
 import baton.engine.cluster.scheduling.OrderProgress;
@@ -124,7 +126,8 @@ final class LeaderRole {
             telemetry,
             channel,
             services.membership().dismissals(),
-            coverage);
+            coverage,
+            reconfigurator);
     handover = new Periodic(clock);
     this.clusterClock = clusterClock;
     clusterClock.leadFrom(ordering.firstTimeMillis());
@@ -202,6 +205,9 @@ final class LeaderRole {
       snapshotCoordinator.tick();
       quarantine.tick(clock.now() - goingSince);
       largestWorkerWait.tick(channel.roster(), clock.now() - goingSince, reconfigurator::renew);
+      if (!stragglerDetector.slowMembers().isEmpty()) {
+        reconfigurator.shed(stragglerDetector.slowMembers(), snapshotCoordinator.latest());
+      }
       reconfigurator.tick(
           snapshotCoordinator.latest(), ordering.progress().ranPosition() - firstPosition);
       reconfigurator
@@ -259,7 +265,13 @@ final class LeaderRole {
     return false;
   }
 
+  /** Where members cannot rest, the slow ones go instead, and the drain still spares a replay. */
   private void handOver(Roster plan) {
+    if (!plan.restingMembers().isEmpty()
+        && (plan.version() < ClusterVersion.V0_4_0 || !PlacementPlanner.allowsRest(plan.size()))) {
+      stragglerDetector.dismissSlow();
+      return;
+    }
     peerSender.send(
         plan.member(BroadcastTree.LEADER),
         new PeerMessage.Handover(channel.roster().generation(), plan));

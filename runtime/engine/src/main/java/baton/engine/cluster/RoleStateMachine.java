@@ -229,6 +229,10 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
                     roster.size(),
                     roster.member(BroadcastTree.LEADER).name(),
                     snapshot.number()));
+    membership
+        .entered(roster)
+        .ifPresent(
+            event -> services.telemetry().notice(event, "in generation " + roster.generation()));
     services.settings().adopt(agreedSettings);
     generation = new Generation(services, roster, snapshot, this);
     generation.start(agreedSettings);

@@ -58,6 +58,7 @@ final class StatusBuilder {
     gauges.put("queued_submissions", (long) admission.queuedCount());
     gauges.put("unanswered_submissions", (long) admission.heldCount());
     gauges.put("disk_stalled_millis", localStore.stalledMillis());
+    gauges.put("recent_pauses_millis", clock.recentPausesMillis());
     if (current.isEmpty()) {
       return new WorkerStatus(
           phase,
@@ -89,7 +90,7 @@ final class StatusBuilder {
     }
     return new WorkerStatus(
         phase,
-        room,
+        generation.assignment().isResting() ? 0 : room,
         roster.generation(),
         members,
         partitionCounts,
@@ -114,6 +115,7 @@ final class StatusBuilder {
     gauges.put(WorkerStatus.LOG_TIME, Math.max(snapshot.timeMillis(), progress.ranTimeMillis()));
     gauges.put("cluster_version", (long) generation.roster().version());
     gauges.put("restoring", generation.memberRole().isRestoring() ? 1L : 0L);
+    gauges.put(WorkerStatus.RESTING, generation.assignment().isResting() ? 1L : 0L);
     gauges.put("snapshot_number", snapshot.number());
     gauges.put("snapshot_position", snapshot.position());
     gauges.put("snapshot_age_millis", Math.max(0, ageMillis));

@@ -37,6 +37,8 @@ public record WorkerStatus(
   /** The gauge of the latest batch's time. */
   public static final String LOG_TIME = "log_time_millis";
 
+  static final String RESTING = "resting";
+
   /** A healthy standby may be a snapshot or two behind under load. A new one lacks them all. */
   public static final int MAX_STANDBY_LAG = 5;
 
@@ -51,6 +53,11 @@ public record WorkerStatus(
 
   public boolean ready() {
     return phase == Phase.SERVING;
+  }
+
+  /** Whether it has shed its work because it is slow, so that clients should go elsewhere. */
+  public boolean isResting() {
+    return gauges.getOrDefault(RESTING, 0L) > 0;
   }
 
   /** Whether it serves, and its standby partitions could take over. */

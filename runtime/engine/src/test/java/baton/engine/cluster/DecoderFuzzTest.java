@@ -82,7 +82,9 @@ class DecoderFuzzTest {
             1,
             new HealthReport.SpeedSample(4, 50, 5, 0, 10_000, 250, 80, 3),
             new HealthReport.LogReachability(true, 0, 900),
-            40);
+            40,
+            160,
+            true);
     Stream<PeerMessage> numbered =
         Stream.of(new Message.Dismiss(List.of(0, 2), LifecycleEvent.DISMISSED_AS_SLOW))
             .map(message -> new PeerMessage.Numbered(3, 1, 17, 500, message));

@@ -1,15 +1,13 @@
 package baton.server.timing;
 
 import baton.engine.cluster.port.DelayKind;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Logs when the engine thread is busy for a long time, with a sample of its stack, and when the
- * whole process pauses. Either delays every worker, so the operator needs to know which one it was.
+ * Logs when the engine thread is busy for a long time, with a sample of its stack. That delays
+ * every worker, so the operator needs to know which one it was.
  */
 public final class Watchdog {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
@@ -54,18 +52,9 @@ public final class Watchdog {
 
   private void look(Thread engine) {
     try {
-      long collectedMillis = 0;
       for (int busyLooks = 0; engine.isAlive(); ) {
         long busySince = busySinceMillis;
-        long dueMillis = nowMillis() + lookMillis;
         Thread.sleep(lookMillis);
-        long lateMillis = nowMillis() - dueMillis;
-        if (delays.isLong(lateMillis)) {
-          long before = collectedMillis;
-          collectedMillis = collectedMillis();
-          String detail = "the collector has had %d ms since the last such line";
-          delays.note(DelayKind.PROCESS, lateMillis, detail.formatted(collectedMillis - before));
-        }
         busyLooks = busySince != IDLE && busySince == busySinceMillis ? busyLooks + 1 : 0;
         if (Integer.bitCount(busyLooks) == 1) {
           lastSeen =
@@ -78,12 +67,6 @@ public final class Watchdog {
     } catch (InterruptedException ending) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  private static long collectedMillis() {
-    return ManagementFactory.getGarbageCollectorMXBeans().stream()
-        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-        .sum();
   }
 
   private static long nowMillis() {

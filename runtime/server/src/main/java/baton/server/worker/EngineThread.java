@@ -11,6 +11,7 @@ import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.cluster.settings.Settings;
 import baton.server.net.Sockets;
 import baton.server.timing.DelayReporter;
+import baton.server.timing.PauseMeter;
 import baton.server.timing.ThreadTimeMeter;
 import baton.server.timing.Watchdog;
 import io.netty.channel.EventLoop;
@@ -49,6 +50,7 @@ final class EngineThread {
       };
 
   private final Watchdog watchdog;
+  private final PauseMeter pauses;
   private final DelayReporter delays;
   private final ThreadTimeMeter timeMeter = new ThreadTimeMeter();
   private final boolean isScratch;
@@ -64,6 +66,7 @@ final class EngineThread {
   EngineThread(Settings settings, boolean isScratch) {
     this.isScratch = isScratch;
     delays = new DelayReporter(settings.process().delayMillis());
+    pauses = new PauseMeter(delays);
     watchdog = new Watchdog(delays, settings.process().delayMillis());
   }
 
@@ -74,6 +77,7 @@ final class EngineThread {
     sockets.setOwningThread(thread);
     thread.start();
     watchdog.watch(thread);
+    pauses.start(thread::isAlive);
   }
 
   boolean isScratch() {
@@ -120,6 +124,10 @@ final class EngineThread {
   /** Only on the engine thread. */
   ThreadTimes threadTimes() {
     return timeMeter.threadTimes();
+  }
+
+  long pausedNanos() {
+    return pauses.pausedNanos();
   }
 
   /** At most a tick old, and null before the first. */

@@ -202,6 +202,11 @@ final class JvmPlatform implements Platform {
   }
 
   @Override
+  public long pausedNanos() {
+    return engine.pausedNanos();
+  }
+
+  @Override
   public long wallMillis() {
     return System.currentTimeMillis();
   }

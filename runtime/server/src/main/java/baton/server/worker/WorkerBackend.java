@@ -87,6 +87,7 @@ final class WorkerBackend implements Backend {
   public boolean isReady() {
     return engine.hasServedWithin(LONGEST_READY_PAUSE)
         && !isDraining()
+        && !engine.status().isResting()
         && !stalls.isStalled(System.nanoTime());
   }
 

@@ -32,7 +32,16 @@ final class BackgroundSlowness {
       inflict(micros);
       // A second one, soon after the first may have been dismissed.
       cluster.eventLoop.after(micros / 3, () -> inflict(micros / 2));
+    } else if (random.nextInt(SEEDS_FOR_EACH_SLOW_ONE) == 0) {
+      makeNoise(micros);
+      cluster.eventLoop.after(micros / 2, () -> makeNoise(micros / 2));
     }
+  }
+
+  private void makeNoise(long micros) {
+    SimulatedMachine victim = anyMachine();
+    cluster.eventLoop.trace("fault", "noise at " + victim.name());
+    victim.makeNoisy(micros, random);
   }
 
   private void inflict(long micros) {

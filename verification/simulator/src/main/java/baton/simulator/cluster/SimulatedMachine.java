@@ -7,6 +7,7 @@ import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.settings.Settings;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
@@ -14,6 +15,7 @@ import java.util.function.Supplier;
 final class SimulatedMachine {
   static final long USUAL_CPU_PROBE_NANOS = 10_000;
   private static final long DUTY_CYCLE = 100 * MILLI;
+  private static final long MEAN_GAP_IN_NOISE = 220 * MILLI;
 
   final int number;
   final String zone;
@@ -97,6 +99,15 @@ final class SimulatedMachine {
       loadStall.processEnded();
       cluster.poisonRequests.stopped(markers);
       process = null;
+    }
+  }
+
+  /** Pauses whichever process runs here for 20 to 200 ms at random, a third of that time. */
+  void makeNoisy(long micros, SplittableRandom random) {
+    for (long at = 0; at < micros; at += (long) (random.nextExponential() * MEAN_GAP_IN_NOISE)) {
+      long stopMicros = random.nextLong(20 * MILLI, 200 * MILLI);
+      cluster.eventLoop.after(at, () -> process().ifPresent(each -> each.pause(stopMicros)));
+      at += stopMicros;
     }
   }
 

@@ -58,6 +58,7 @@ final class SimulatedProcess implements Platform {
   private long busyUntil;
   private long runningMicros;
   private long heldUpMicros;
+  private long pausedMicros;
   private long hostHeldUpUntil;
   private long hostHeldUpMicros;
   private final Map<HostKind, Queue<Job>> hostJobs = new EnumMap<>(HostKind.class);
@@ -99,6 +100,14 @@ final class SimulatedProcess implements Platform {
   void freeze(long micros) {
     frozenUntil = Math.max(frozenUntil, eventLoop.now() + micros);
     holdUp(micros);
+  }
+
+  /**
+   * Freezes it as its machine would. Unlike a collection, the worker counts that against itself.
+   */
+  void pause(long micros) {
+    pausedMicros += micros;
+    freeze(micros);
   }
 
   /** Stops only the worker's own thread, as a starved processor or a slow read does. */
@@ -236,6 +245,11 @@ final class SimulatedProcess implements Platform {
   @Override
   public ThreadTimes hostThreadTimes() {
     return new ThreadTimes(0, hostHeldUpMicros * 1_000, 0);
+  }
+
+  @Override
+  public long pausedNanos() {
+    return pausedMicros * 1_000;
   }
 
   @Override

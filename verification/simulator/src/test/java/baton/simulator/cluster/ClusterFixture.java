@@ -90,6 +90,17 @@ abstract class ClusterFixture {
     return oracle.roster().orElseThrow().members().stream().map(ClusterMember::name).toList();
   }
 
+  List<String> restingNames() {
+    return oracle.roster().orElseThrow().restingMembers().stream()
+        .map(ClusterMember::name)
+        .toList();
+  }
+
+  /** The members that do not rest. */
+  List<String> workingNames() {
+    return memberNames().stream().filter(name -> !restingNames().contains(name)).toList();
+  }
+
   long count(LifecycleEvent notice) {
     return notices.stream().filter(notice::equals).count();
   }

@@ -319,18 +319,18 @@ class EvictionTest extends ClusterFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
-  void aWorkerTwentyMillisecondsAwayIsTheOnlyOneToGoAndStaysOutUntilItIsNear(int worker) {
+  void aWorkerTwentyMillisecondsAwayIsTheOnlyOneToRestAndDoesSoUntilItIsNear(int worker) {
     form(5);
     machineOf(1).burden(SimulatedProcess::occupy, 0.95, LONG_FAULT);
     SimulatedMachine victim = machineOf(worker);
     victim.lagMicros = 10 * MILLI;
 
     serveFor(30 * SECOND);
-    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
+    assertThat(workingNames()).hasSize(4).doesNotContain(victim.name());
     assertThat(count(LifecycleEvent.CLAIM_WON)).isEqualTo(1);
 
     victim.lagMicros = 0;
-    assertThat(eventLoop.runUntil(cluster::isWhole, 30 * SECOND)).isTrue();
+    assertThat(eventLoop.runUntil(this::areAllWorking, 30 * SECOND)).isTrue();
   }
 
   @Test
@@ -468,42 +468,42 @@ class EvictionTest extends ClusterFixture {
 
   @ParameterizedTest
   @CsvSource({"0,true", "3,true", "0,false", "3,false"})
-  void aThrottledWorkerGoesSoonAndStaysOutUntilItIsWell(int worker, boolean isWholeProcess) {
+  void aThrottledWorkerShedsItsWorkSoonAndRestsUntilItIsWell(int worker, boolean isWholeProcess) {
     form(5);
     SimulatedMachine victim = machineOf(worker);
     victim.burden(
         isWholeProcess ? SimulatedProcess::freeze : SimulatedProcess::holdUp, 0.8, 30 * SECOND);
 
-    assertThat(eventLoop.runUntil(() -> memberNames().size() == 4, 6 * SECOND)).isTrue();
-    assertThat(memberNames()).doesNotContain(victim.name());
+    assertThat(eventLoop.runUntil(() -> workingNames().size() == 4, 6 * SECOND)).isTrue();
+    assertThat(workingNames()).doesNotContain(victim.name());
     serveFor(24 * SECOND);
     assertThat(count(LifecycleEvent.CLAIM_WON)).isEqualTo(1);
-    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    assertThat(eventLoop.runUntil(this::areAllWorking, 20 * SECOND)).isTrue();
   }
 
   @Test
-  void aWorkerWithASlowProcessorGoesOnceItIsBusy() {
+  void aWorkerWithASlowProcessorRestsOnceItIsBusy() {
     form(5);
     SimulatedMachine victim = machineOf(2);
     victim.cpuProbeNanos *= 5;
     eventLoop.runFor(10 * SECOND);
-    assertThat(memberNames()).hasSize(5);
+    assertThat(workingNames()).hasSize(5);
 
     victim.burden(SimulatedProcess::occupy, 0.9, LONG_FAULT);
     eventLoop.runFor(6 * SECOND);
-    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
+    assertThat(workingNames()).hasSize(4).doesNotContain(victim.name());
   }
 
-  /** It keeps up for that long after each return, and is always prompt as an outsider. */
+  /** It keeps up for that long after each return, and is always prompt while it rests. */
   @ParameterizedTest
   @ValueSource(ints = {0, 35})
-  void aWorkerThatIsSlowOnlyAsAMemberStaysOutLongerEachTime(int healthySeconds) {
+  void aWorkerThatIsSlowOnlyWithWorkRestsLongerEachTime(int healthySeconds) {
     form(5);
     SimulatedMachine victim = machineOf(3);
     List<Integer> exitSeconds = new ArrayList<>();
     int memberSeconds = 0;
     for (int second = 0; second < 400; second++) {
-      if (!memberNames().contains(victim.name())) {
+      if (!workingNames().contains(victim.name())) {
         if (memberSeconds > 0) {
           exitSeconds.add(second);
         }
@@ -568,10 +568,15 @@ class EvictionTest extends ClusterFixture {
       int owner = oracle.roster().orElseThrow().holders(PartitionAssignment::owned)[7];
       machineOf(owner).burden(SimulatedProcess::holdUp, 0.8, SECOND);
       eventLoop.runFor(SECOND);
-      assertThat(memberNames()).hasSizeGreaterThanOrEqualTo(4);
+      assertThat(workingNames()).hasSizeGreaterThanOrEqualTo(4);
     }
 
-    assertThat(count(LifecycleEvent.LEFT_GENERATION)).isBetween(1L, 3L);
+    assertThat(count(LifecycleEvent.BEGAN_REST)).isBetween(1L, 3L);
+    assertThat(notices).doesNotContain(LifecycleEvent.LEFT_GENERATION);
+  }
+
+  private boolean areAllWorking() {
+    return cluster.isWhole() && restingNames().isEmpty();
   }
 
   private void cut(List<Integer> side, List<Integer> otherSide) {

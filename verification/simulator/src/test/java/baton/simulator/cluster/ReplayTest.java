@@ -40,18 +40,18 @@ class ReplayTest extends ClusterFixture {
   /** Short pauses make its thread seem held up, and long ones also make its pings late. */
   @ParameterizedTest
   @CsvSource({"0, 60", "1, 500"})
-  void aWorkerThatKeepsPausingIsDismissedOnlyOnceTheReplayIsOver(int worker, int pauseMillis) {
+  void aWorkerThatKeepsPausingShedsItsWorkOnlyOnceTheReplayIsOver(int worker, int pauseMillis) {
     beginReplayThatTakes(30 * SECOND);
     SimulatedMachine pausing = machineOf(worker);
     keepPausing(pausing, pauseMillis * MILLI, LONG_FAULT);
 
     eventLoop.runFor(28 * SECOND);
     assertThat(notices)
-        .doesNotContain(LifecycleEvent.DISMISSED_AS_SLOW, LifecycleEvent.SUSPECTED_SLOW);
+        .doesNotContain(LifecycleEvent.FOUND_STRAGGLER, LifecycleEvent.SUSPECTED_SLOW);
     assertThat(count(LifecycleEvent.REPLAYING)).isOne();
 
     eventLoop.runFor(25 * SECOND);
-    assertThat(memberNames()).hasSize(3).doesNotContain(pausing.name());
+    assertThat(workingNames()).hasSize(3).doesNotContain(pausing.name());
   }
 
   @Test

@@ -10,24 +10,24 @@ import org.junit.jupiter.api.Test;
 /** A host has a thread of its own, which can lack a processor while the worker's thread has one. */
 class StarvedHostTest extends ClusterFixture {
   @Test
-  void aWorkerWhoseHostIsStarvedIsDismissed() {
+  void aWorkerWhoseHostIsStarvedRests() {
     form(4);
     SimulatedMachine victim = machineOf(2);
     starveHost(victim);
 
-    assertThat(eventLoop.runUntil(() -> memberNames().size() == 3, 8 * SECOND)).isTrue();
-    assertThat(memberNames()).doesNotContain(victim.name());
-    assertThat(notices).contains(LifecycleEvent.DISMISSED_AS_SLOW);
+    assertThat(eventLoop.runUntil(() -> workingNames().size() == 3, 8 * SECOND)).isTrue();
+    assertThat(workingNames()).doesNotContain(victim.name());
+    assertThat(notices).contains(LifecycleEvent.FOUND_STRAGGLER);
   }
 
   @Test
-  void nobodyIsDismissedIfAllHostsAreStarved() {
+  void nobodyRestsIfAllHostsAreStarved() {
     form(4);
     cluster.machines.forEach(this::starveHost);
 
     serveFor(30 * SECOND);
 
-    assertThat(notices).doesNotContain(LifecycleEvent.DISMISSED_AS_SLOW);
+    assertThat(notices).doesNotContain(LifecycleEvent.FOUND_STRAGGLER);
   }
 
   private void starveHost(SimulatedMachine machine) {

@@ -96,6 +96,14 @@ public record Roster(
     return assignments.stream().map(PartitionAssignment::member).toList();
   }
 
+  /** See {@link PartitionAssignment#isResting}. */
+  public List<ClusterMember> restingMembers() {
+    return assignments.stream()
+        .filter(PartitionAssignment::isResting)
+        .map(PartitionAssignment::member)
+        .toList();
+  }
+
   /** The member's number, or {@link #NOBODY}. */
   public int indexOf(ClusterMember member) {
     return members().indexOf(member);

@@ -41,6 +41,7 @@ public final class HealthMonitor {
   private HealthReport.SpeedSample speed =
       new HealthReport.SpeedSample(0, 0, 0, 0, 0, HealthReport.SpeedSample.UNMEASURED, 0, 0);
   private boolean hadLogTrouble;
+  private long lastPausesMillis;
 
   // The open window. It goes by real time, since {@code WorkerClock.now} leaves out the time for
   // which this worker was stalled.
@@ -89,7 +90,8 @@ public final class HealthMonitor {
     return List.copyOf(subtree.values());
   }
 
-  public void tick(boolean isDiskBehind, boolean hasLogTrouble, long stalledPercent) {
+  public void tick(
+      boolean isDiskBehind, boolean hasLogTrouble, long stalledPercent, boolean hasRestedEnough) {
     tickCount++;
     diskBehindTicks += isDiskBehind ? 1 : 0;
     long millis = clock.realMillis() - openedMillis;
@@ -97,12 +99,21 @@ public final class HealthMonitor {
     if (closes) {
       closeWindow(millis);
     }
-    boolean isNewTrouble = hasLogTrouble && !hadLogTrouble;
+    long pausesMillis = clock.recentPausesMillis();
+    boolean isNewTrouble = (hasLogTrouble && !hadLogTrouble) || pausesMillis > lastPausesMillis;
     hadLogTrouble = hasLogTrouble;
+    lastPausesMillis = pausesMillis;
     if (turn.isDue(periodMillis) || closes || isNewTrouble) {
       int self = channel.self();
       subtree.put(
-          self, new HealthReport(self, speed, probe.reachability(hasLogTrouble), stalledPercent));
+          self,
+          new HealthReport(
+              self,
+              speed,
+              probe.reachability(hasLogTrouble),
+              stalledPercent,
+              pausesMillis,
+              hasRestedEnough));
       report();
     }
   }

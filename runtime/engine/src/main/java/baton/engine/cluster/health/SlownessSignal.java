@@ -1,5 +1,6 @@
 package baton.engine.cluster.health;
 
+import baton.engine.cluster.wire.HealthReport;
 import baton.engine.cluster.wire.HealthReport.SpeedSample;
 import baton.engine.cluster.wire.RoundTrips;
 import java.util.Locale;
@@ -11,6 +12,25 @@ import java.util.Locale;
  */
 enum SlownessSignal {
   /**
+   * Its machine keeps stopping the whole process, as a host that steals its time does. Its work has
+   * no part in that, so a few pauses are proof enough, and no window is waited for.
+   */
+  PAUSED(4, 0) {
+    /** More than any one pause counts. Pauses for a thirteenth of the time add up to this. */
+    private static final long MIN_MILLIS = 150;
+
+    @Override
+    double slowness(HealthReport report) {
+      return report.recentPausesMillis();
+    }
+
+    @Override
+    boolean matters(HealthReport report) {
+      return report.recentPausesMillis() >= MIN_MILLIS;
+    }
+  },
+
+  /**
    * Its own thread, or its host's, gets far less of the time that it asks for. The two are one
    * signal, since most hosts are idle, and beside those alone the busy host of any crowded machine
    * would look slow.
@@ -20,7 +40,8 @@ enum SlownessSignal {
     private static final double MIN_RUNNING_PERCENT = 5;
 
     @Override
-    double slowness(SpeedSample speed) {
+    double slowness(HealthReport report) {
+      SpeedSample speed = report.speed();
       return 1
           + Math.max(
               speed.heldUpPercent() / (speed.runningPercent() + MIN_RUNNING_PERCENT),
@@ -28,7 +49,8 @@ enum SlownessSignal {
     }
 
     @Override
-    boolean matters(SpeedSample speed) {
+    boolean matters(HealthReport report) {
+      SpeedSample speed = report.speed();
       return Math.max(speed.heldUpPercent(), speed.hostHeldUpPercent()) >= 40;
     }
   },
@@ -39,12 +61,13 @@ enum SlownessSignal {
    */
   SLOW_PROCESSOR(4, 4) {
     @Override
-    double slowness(SpeedSample speed) {
-      return speed.cpuProbeNanos();
+    double slowness(HealthReport report) {
+      return report.speed().cpuProbeNanos();
     }
 
     @Override
-    boolean matters(SpeedSample speed) {
+    boolean matters(HealthReport report) {
+      SpeedSample speed = report.speed();
       return Math.max(speed.runningPercent(), speed.hostRunningPercent()) >= 50;
     }
   },
@@ -55,12 +78,13 @@ enum SlownessSignal {
    */
   SLOW_NETWORK(3, 3) {
     @Override
-    double slowness(SpeedSample speed) {
-      return speed.latencyMicros();
+    double slowness(HealthReport report) {
+      return report.speed().latencyMicros();
     }
 
     @Override
-    boolean matters(SpeedSample speed) {
+    boolean matters(HealthReport report) {
+      SpeedSample speed = report.speed();
       return speed.latencyMicros() != SpeedSample.UNMEASURED
           && speed.latencyMicros() > RoundTrips.HARMLESS_MICROS;
     }
@@ -72,13 +96,13 @@ enum SlownessSignal {
    */
   SLOW_DISK(3, HealthMonitor.WINDOWS_IN_SLOWNESS) {
     @Override
-    double slowness(SpeedSample speed) {
-      return speed.diskBehindPercent();
+    double slowness(HealthReport report) {
+      return report.speed().diskBehindPercent();
     }
 
     @Override
-    boolean matters(SpeedSample speed) {
-      return speed.diskBehindPercent() >= 50;
+    boolean matters(HealthReport report) {
+      return report.speed().diskBehindPercent() >= 50;
     }
   };
 
@@ -97,8 +121,8 @@ enum SlownessSignal {
     return "straggler_" + name().toLowerCase(Locale.ROOT);
   }
 
-  abstract double slowness(SpeedSample speed);
+  abstract double slowness(HealthReport report);
 
   /** Whether it costs enough of the window to hold the others up. */
-  abstract boolean matters(SpeedSample speed);
+  abstract boolean matters(HealthReport report);
 }

@@ -1,7 +1,13 @@
 package baton.engine.cluster.health;
 
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.health.SlownessComparison.Finding;
 import baton.engine.cluster.layout.BroadcastTree;
+import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.membership.Dismissals;
+import baton.engine.cluster.membership.Reconfigurator;
+import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.settings.MembershipSettings;
 import baton.engine.cluster.support.Periodic;
@@ -11,16 +17,17 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.HealthReport;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
-import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Runs on the leader, and removes from the generation the members that are far slower than the
- * median or that alone cannot reach the log, since requests wait for their objects. Trouble that
- * all members share removes nobody.
+ * Runs on the leader, and finds the members that hold the others up. One that is far slower than
+ * the median sheds its work by a planned change, and gets work back when it is well. It is
+ * dismissed only if that change stalls. So is one that alone cannot reach the log, or whose disk
+ * makes no progress. Trouble that all members share costs nobody its work.
  */
 public final class StragglerDetector {
   /** Work that has waited this long may be waiting for a worker that cannot reach the log. */
@@ -29,28 +36,30 @@ public final class StragglerDetector {
   /** Longer than one call to a log node that has just died takes to fail. */
   private static final long CUT_OFF_MILLIS = 2_500;
 
-  private static final int MAX_DISMISSED_DIVISOR = 4;
+  private static final int MAX_FOUND_DIVISOR = 4;
+  private static final int WINDOWS_TO_RECOVER = 5;
 
   /**
-   * A slow worker stays for at most this many windows because it has the only copy of something.
+   * Times {@code slownessMillis}, how long a slow member may wait for its standbys to be filled.
    */
-  private static final int MAX_SPARED_WINDOWS = 60;
+  private static final int MAX_WARM_UP_FACTOR = 6;
 
   private final WorkerClock clock;
   private final Telemetry telemetry;
   private final MemberChannel channel;
   private final Dismissals dismissals;
   private final StandbyCoverage coverage;
+  private final Reconfigurator reconfigurator;
   private final StalledMembers stalledMembers;
+  private final SlownessComparison comparison;
   private final Periodic turn;
   private final Periodic probeTurn;
   private final Periodic stallTurn;
   private final long periodMillis;
-  private final int[] judgedWindows;
-
-  /** By signal and worker, for how many windows in a row it has shown. */
-  private final int[][] streaks;
-
+  private final long slownessMillis;
+  private List<Integer> slow = List.of();
+  private long foundAt;
+  private long warmingUpAt;
   private long waitingAtPosition;
   private long waitingSince;
   private boolean hasDismissed;
@@ -61,7 +70,9 @@ public final class StragglerDetector {
       Telemetry telemetry,
       MemberChannel channel,
       Dismissals dismissals,
-      StandbyCoverage coverage) {
+      StandbyCoverage coverage,
+      Reconfigurator reconfigurator) {
+    this.reconfigurator = reconfigurator;
     this.clock = clock;
     this.telemetry = telemetry;
     this.channel = channel;
@@ -73,8 +84,8 @@ public final class StragglerDetector {
     probeTurn = new Periodic(clock);
     stallTurn = new Periodic(clock);
     periodMillis = Timeouts.of(settings, workerCount).healthUpdateMillis();
-    judgedWindows = new int[workerCount];
-    streaks = new int[SlownessSignal.values().length][workerCount];
+    slownessMillis = settings.slownessMillis();
+    comparison = new SlownessComparison(workerCount);
     waitingSince = clock.now();
   }
 
@@ -124,12 +135,21 @@ public final class StragglerDetector {
       }
       dismiss(cutOff(all), LifecycleEvent.DISMISSED_AS_CUT_OFF);
     }
-    if (isReplayAdvancing) {
-      Arrays.fill(streaks[SlownessSignal.HELD_UP.ordinal()], 0);
+    if (!slow.isEmpty()) {
+      dismissIfSheddingStalls();
+    } else if (turn.isDue(periodMillis) || all.stream().anyMatch(SlownessSignal.PAUSED::matters)) {
+      judge(all, comparison.examine(all, trustedSignals(isReplayAdvancing)));
     }
-    if (turn.isDue(periodMillis)) {
-      dismiss(slow(all), LifecycleEvent.DISMISSED_AS_SLOW);
-    }
+  }
+
+  /** The members that should shed their work. Once there are any, they stay the same. */
+  public List<Integer> slowMembers() {
+    return slow;
+  }
+
+  /** Removes those from the generation, for want of a better way. */
+  public void dismissSlow() {
+    dismiss(slow, LifecycleEvent.DISMISSED_AS_SLOW);
   }
 
   /**
@@ -147,72 +167,82 @@ public final class StragglerDetector {
         .toList();
   }
 
-  private List<Integer> slow(List<HealthReport> all) {
-    List<HealthReport> measured = all.stream().filter(each -> each.speed().window() > 0).toList();
-    if (measured.isEmpty()) {
-      return List.of();
-    }
-    Set<Integer> slow = new TreeSet<>();
-    for (SlownessSignal signal : SlownessSignal.values()) {
-      for (int worker : examine(measured, signal)) {
-        boolean isSpared =
-            coverage.hasOnlyCopy(worker) && streaks[signal.ordinal()][worker] < MAX_SPARED_WINDOWS;
-        boolean isAllowed = !isSpared && dismissals.allows(channel.roster().member(worker));
-        telemetry.count(isAllowed ? signal.counter() : "slow_dismissals_put_off", 1);
-        if (isAllowed) {
-          slow.add(worker);
-          explain(measured, signal, worker);
-        }
-      }
-    }
-    measured.forEach(each -> judgedWindows[each.worker()] = each.speed().window());
-    return slow.stream()
-        .limit(Math.ceilDiv(channel.roster().size(), MAX_DISMISSED_DIVISOR))
-        .toList();
-  }
-
   /**
-   * Once some worker has shown the signal for enough windows, returns it with those that are only
-   * one window short.
+   * A replay gives one worker all the work, and its successor would only start again. A worker of
+   * 0.3.1 reports no pauses, and beside it any other would look slow.
    */
-  private List<Integer> examine(List<HealthReport> measured, SlownessSignal signal) {
-    double median = medianOf(measured, signal);
-    int[] streak = streaks[signal.ordinal()];
-    for (HealthReport each : measured) {
-      if (each.speed().window() > judgedWindows[each.worker()]) {
-        boolean shows =
-            signal.matters(each.speed()) && signal.slowness(each.speed()) > signal.factor * median;
-        streak[each.worker()] = shows ? streak[each.worker()] + 1 : 0;
-        if (shows) {
-          coverage.askAbout(each.worker());
-        }
+  private Set<SlownessSignal> trustedSignals(boolean isReplayAdvancing) {
+    Set<SlownessSignal> signals = EnumSet.allOf(SlownessSignal.class);
+    if (isReplayAdvancing) {
+      signals.remove(SlownessSignal.HELD_UP);
+    }
+    if (isReplayAdvancing || channel.roster().version() < ClusterVersion.V0_4_0) {
+      signals.remove(SlownessSignal.PAUSED);
+    }
+    return signals;
+  }
+
+  private void judge(List<HealthReport> all, List<Finding> findings) {
+    Roster roster = channel.roster();
+    int maxCount =
+        Math.min(
+            Math.ceilDiv(roster.size(), MAX_FOUND_DIVISOR),
+            PlacementPlanner.maxRestingOf(roster.size()) - roster.restingMembers().size());
+    Set<Integer> found = new TreeSet<>();
+    for (Finding finding : findings) {
+      ClusterMember member = roster.member(finding.worker());
+      if (isResting(finding.worker()) || found.contains(finding.worker())) {
+        continue;
+      } else if (found.size() < maxCount && dismissals.allows(member)) {
+        found.add(finding.worker());
+        explain(finding);
+      } else {
+        telemetry.count("slow_dismissals_put_off", 1);
       }
     }
-    boolean isDue = measured.stream().anyMatch(each -> streak[each.worker()] >= signal.windowCount);
-    return measured.stream()
-        .map(HealthReport::worker)
-        .filter(worker -> isDue && streak[worker] >= signal.windowCount - 1)
-        .toList();
+    slow = List.copyOf(found);
+    foundAt = clock.now();
+    for (HealthReport each : all) {
+      int worker = each.worker();
+      int wellWindows = comparison.wellWindowsOf(worker);
+      if (isResting(worker) && wellWindows >= WINDOWS_TO_RECOVER && each.hasRestedEnough()) {
+        reconfigurator.recovered(worker);
+      } else if (isResting(worker)
+          && wellWindows == 0
+          && each.speed().window() >= WINDOWS_TO_RECOVER) {
+        dismissals.stayedSlow(roster.member(worker));
+      }
+    }
   }
 
-  private static double medianOf(List<HealthReport> measured, SlownessSignal signal) {
-    double[] sorted =
-        measured.stream().mapToDouble(each -> signal.slowness(each.speed())).sorted().toArray();
-    return sorted[(sorted.length - 1) / 2];
+  private boolean isResting(int worker) {
+    return channel.roster().assignments().get(worker).isResting();
   }
 
-  private void explain(List<HealthReport> measured, SlownessSignal signal, int worker) {
-    HealthReport report =
-        measured.stream().filter(each -> each.worker() == worker).findFirst().orElseThrow();
+  private void explain(Finding finding) {
+    telemetry.count(finding.signal().counter(), 1);
     telemetry.notice(
         LifecycleEvent.FOUND_STRAGGLER,
         String.format(
             Locale.ROOT,
             "%s, by %s: %.1f, where the median is %.1f",
-            channel.roster().member(worker).name(),
-            signal.name().toLowerCase(Locale.ROOT),
-            signal.slowness(report.speed()),
-            medianOf(measured, signal)));
+            channel.roster().member(finding.worker()).name(),
+            finding.signal().name().toLowerCase(Locale.ROOT),
+            finding.slowness(),
+            finding.median()));
+  }
+
+  /**
+   * The standbys may need long to finish their copies. Once they have, the change must be quick.
+   */
+  private void dismissIfSheddingStalls() {
+    if (reconfigurator.isWarmingUp()) {
+      warmingUpAt = clock.now();
+    }
+    if (clock.now() - Math.max(foundAt, warmingUpAt) >= slownessMillis / 2
+        || clock.now() - foundAt >= MAX_WARM_UP_FACTOR * slownessMillis) {
+      dismissSlow();
+    }
   }
 
   private void dismiss(List<Integer> workers, LifecycleEvent why) {

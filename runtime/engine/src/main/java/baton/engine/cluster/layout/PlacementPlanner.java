@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,12 +37,22 @@ public final class PlacementPlanner {
   private static final int MIN_FETCHED_SHARE_DIVISOR = 32;
 
   private final List<ClusterMember> members;
+  private final Set<ClusterMember> resting;
   private final int[] owners;
   private final int[] standbys;
   private final int[] targets;
 
   private PlacementPlanner(Optional<Roster> previous, List<ClusterMember> members) {
+    this(
+        previous,
+        members,
+        stillResting(previous.map(Roster::restingMembers).orElse(List.of()), members));
+  }
+
+  private PlacementPlanner(
+      Optional<Roster> previous, List<ClusterMember> members, Set<ClusterMember> resting) {
     this.members = members;
+    this.resting = resting;
     owners = carryOver(previous, PartitionAssignment::owned);
     standbys = carryOver(previous, PartitionAssignment::standby);
     targets = new int[members.size()];
@@ -92,22 +103,69 @@ public final class PlacementPlanner {
    */
   public static List<PartitionAssignment> balanced(
       Roster previous, List<ClusterMember> members, List<JoinCandidate> candidates) {
-    PlacementPlanner planner = new PlacementPlanner(Optional.of(previous), members);
+    return balanced(previous, members, candidates, previous.restingMembers());
+  }
+
+  /** The same, where only those of the resting members go on resting. */
+  public static List<PartitionAssignment> balanced(
+      Roster previous,
+      List<ClusterMember> members,
+      List<JoinCandidate> candidates,
+      List<ClusterMember> resting) {
+    PlacementPlanner planner =
+        new PlacementPlanner(Optional.of(previous), members, stillResting(resting, members));
     planner.spare(
         candidates.stream()
             .filter(JoinCandidate::isCold)
             .map(JoinCandidate::member)
             .collect(Collectors.toSet()));
     planner.promoteStandbys();
-    planner.giveBack(candidates);
+    previous.assignments().stream()
+        .filter(each -> each.owned().isEmpty() && members.contains(each.member()))
+        .forEach(idle -> planner.giveBack(idle.member(), idle.standby()));
+    candidates.forEach(candidate -> planner.giveBack(candidate.member(), candidate.onDisk()));
     planner.releaseSurplus();
     return planner.finish();
   }
 
+  /**
+   * Lets those members rest too. Each changes roles with its standbys, so that nothing is copied
+   * unless a standby rests as well. The resting come last, and so are the last to claim the lead.
+   */
+  public static List<PartitionAssignment> resting(Roster previous, List<ClusterMember> slow) {
+    Set<ClusterMember> resting = new HashSet<>(previous.restingMembers());
+    resting.addAll(slow);
+    List<ClusterMember> members =
+        previous.members().stream().sorted(Comparator.comparing(resting::contains)).toList();
+    PlacementPlanner planner = new PlacementPlanner(Optional.of(previous), members, resting);
+    planner.swapRestingOwnersWithStandbys();
+    planner.adoptOrphans();
+    return planner.assignments();
+  }
+
+  /** How many of that many members may be without work at once. */
+  public static int maxRestingOf(int memberCount) {
+    return memberCount / 2;
+  }
+
+  /** Nobody rests in a grid, where every member passes on the messages of others. */
+  public static boolean allowsRest(int memberCount) {
+    return new BroadcastTree(memberCount).isFlat();
+  }
+
+  private static Set<ClusterMember> stillResting(
+      List<ClusterMember> resting, List<ClusterMember> members) {
+    return resting.stream()
+        .filter(each -> members.indexOf(each) > BroadcastTree.LEADER)
+        .limit(allowsRest(members.size()) ? maxRestingOf(members.size()) : 0)
+        .collect(Collectors.toSet());
+  }
+
   /** Whether some member has so few or so many partitions that moving them is worth a pause. */
   public static boolean isUnbalanced(Roster roster) {
-    double even = (double) Partitions.COUNT / roster.size();
+    double even = (double) Partitions.COUNT / (roster.size() - roster.restingMembers().size());
     return roster.assignments().stream()
+        .filter(assignment -> !assignment.isResting())
         .mapToInt(assignment -> assignment.owned().cardinality())
         .anyMatch(count -> count < even / 2 - 1 || count > even * 3 / 2 + 1);
   }
@@ -125,14 +183,18 @@ public final class PlacementPlanner {
     return holders;
   }
 
-  /** Sets how many partitions each member should own. At least one member must not be cold. */
+  /**
+   * Sets how many partitions each member should own. At least one must be neither cold nor resting.
+   */
   private void spare(Set<ClusterMember> cold) {
     int coldShare = Math.max(1, Partitions.COUNT / members.size() / COLD_SHARE_DIVISOR);
     int left = Math.max(0, Partitions.COUNT - coldShare * cold.size());
-    for (int worker = 0, warmLeft = members.size() - cold.size();
+    for (int worker = 0, warmLeft = members.size() - cold.size() - resting.size();
         worker < targets.length;
         worker++) {
-      if (cold.contains(members.get(worker))) {
+      if (isResting(worker)) {
+        targets[worker] = 0;
+      } else if (cold.contains(members.get(worker))) {
         targets[worker] = coldShare;
       } else {
         targets[worker] = Math.ceilDiv(left, warmLeft--);
@@ -141,21 +203,32 @@ public final class PlacementPlanner {
     }
   }
 
-  /**
-   * Of the partitions that must move anyway, a joining worker takes those that its disk still has.
-   */
-  private void giveBack(List<JoinCandidate> candidates) {
+  private boolean isResting(int worker) {
+    return resting.contains(members.get(worker));
+  }
+
+  /** Of the partitions that must move anyway, a worker without any takes those on its disk. */
+  private void giveBack(ClusterMember member, BitSet onDisk) {
     int[] loads = loads();
-    for (JoinCandidate candidate : candidates) {
-      int taker = members.indexOf(candidate.member());
-      for (int partition : candidate.onDisk().stream().toArray()) {
-        int owner = owners[partition];
-        if (loads[taker] < targets[taker] && owner != NOBODY && loads[owner] > targets[owner]) {
-          owners[partition] = taker;
-          standbys[partition] = owner;
-          loads[taker]++;
-          loads[owner]--;
-        }
+    int taker = members.indexOf(member);
+    for (int partition : onDisk.stream().toArray()) {
+      int owner = owners[partition];
+      if (loads[taker] < targets[taker] && owner != NOBODY && loads[owner] > targets[owner]) {
+        owners[partition] = taker;
+        standbys[partition] = owner;
+        loads[taker]++;
+        loads[owner]--;
+      }
+    }
+  }
+
+  private void swapRestingOwnersWithStandbys() {
+    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+      int owner = owners[partition];
+      int standby = standbys[partition];
+      if (isResting(owner)) {
+        owners[partition] = standby == NOBODY || isResting(standby) ? NOBODY : standby;
+        standbys[partition] = owner;
       }
     }
   }
@@ -254,12 +327,21 @@ public final class PlacementPlanner {
       IntStream.range(0, members.size())
           .forEach(owner -> scatter(owned.get(owner), domains.farthestFrom(owner), standbyLoads));
     }
+    return assignments();
+  }
+
+  /** A resting member that had the only other copy of a dead one's partitions works again. */
+  private List<PartitionAssignment> assignments() {
+    List<BitSet> owned = setsOf(owners);
     List<BitSet> standby = setsOf(standbys);
     return IntStream.range(0, members.size())
         .mapToObj(
             worker ->
                 new PartitionAssignment(
-                    members.get(worker), owned.get(worker), standby.get(worker)))
+                    members.get(worker),
+                    owned.get(worker),
+                    standby.get(worker),
+                    isResting(worker) && owned.get(worker).isEmpty()))
         .toList();
   }
 

@@ -12,16 +12,27 @@ final class CatchUp {
   private static final int MAX_PASSES = 10;
 
   private final BitSet partitions;
+  private final BitSet fetched;
   private long goalNumber;
   private int passCount;
 
-  CatchUp(BitSet partitions, long latestNumber) {
-    this.partitions = partitions;
+  /**
+   * @param fetched the partitions that it does not keep yet
+   * @param promoted those that it will own, and may so far be only an unfinished standby of
+   */
+  CatchUp(BitSet fetched, BitSet promoted, long latestNumber) {
+    this.fetched = fetched;
+    partitions = (BitSet) fetched.clone();
+    partitions.or(promoted);
     goalNumber = latestNumber;
   }
 
   BitSet partitions() {
     return partitions;
+  }
+
+  BitSet fetched() {
+    return fetched;
   }
 
   /** Notes the snapshot that the worker holds, and returns whether that is enough. */

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Limits how often workers are removed for being slow. If a second worker turns slow soon after the
- * first has gone, the cause has probably moved with the partitions, and removing that one too would
- * cure nothing. Every member keeps this record, since any may lead next.
+ * Limits how often workers lose their work for being slow. If a second worker turns slow soon after
+ * the first has lost it, the cause has probably moved with the work, and taking that from this one
+ * too would cure nothing. Every member keeps this record, since any may lead next.
  */
 public final class Dismissals {
   private static final long FIRST_REST_MILLIS = 30_000;
@@ -29,6 +29,11 @@ public final class Dismissals {
     return lastNames.isEmpty()
         || lastNames.contains(member.name())
         || clock.now() - lastAt >= restMillis();
+  }
+
+  /** It is still slow without any work, so the cause has not moved. */
+  public void stayedSlow(ClusterMember member) {
+    lastNames.remove(member.name());
   }
 
   void add(List<ClusterMember> dismissed) {

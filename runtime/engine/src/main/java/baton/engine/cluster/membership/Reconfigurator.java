@@ -30,10 +30,10 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Plans, on the leader, the changes that are not failures: joins, leaves, rebalancing, deploys and
- * a rise of the cluster version. The cluster keeps serving while the workers that will gain
- * partitions or code fetch them (warm up), so the switch itself takes only one snapshot and one
- * claim.
+ * Plans, on the leader, the changes that are not failures: joins, leaves, rebalancing, the rest of
+ * a slow member and its return, deploys and a rise of the cluster version. The cluster keeps
+ * serving while the workers that will gain partitions or code fetch them (warm up), so the switch
+ * itself takes only one snapshot and one claim.
  */
 public final class Reconfigurator {
   private static final long LOAD_WINDOW_MILLIS = 500;
@@ -51,6 +51,10 @@ public final class Reconfigurator {
   private final PendingJoins pendingJoins;
   private final JoinBans bans;
   private final Set<ClusterMember> leavers = new HashSet<>();
+
+  /** The roster's resting members, less those that are well again. */
+  private final List<ClusterMember> resting;
+
   private final Map<ClusterMember, BitSet> onDisks = new HashMap<>();
 
   /**
@@ -72,6 +76,10 @@ public final class Reconfigurator {
   private List<ClusterMember> lastWanted;
   private DeployedCode nextCode;
   private Roster plan;
+
+  /** Whether the plan takes the work from slow members. No other then replaces it. */
+  private boolean isShedding;
+
   private int planNumber;
   private long plannedAt;
   private List<Message.Gain> takenGains = List.of();
@@ -96,6 +104,7 @@ public final class Reconfigurator {
     roster
         .members()
         .forEach(member -> namesAndAddresses.addAll(List.of(member.name(), member.address())));
+    resting = new ArrayList<>(roster.restingMembers());
     timeouts = Timeouts.of(settings, roster.size());
     turn = new Periodic(clock);
     unbalanced = PlacementPlanner.isUnbalanced(roster);
@@ -156,6 +165,24 @@ public final class Reconfigurator {
     }
   }
 
+  /**
+   * Plans that those members rest. They hold everybody up, so this goes before any plan that is not
+   * ready, and waits for no turn.
+   */
+  public void shed(List<Integer> slow, Snapshot latest) {
+    if (!isShedding && readyPlan().isEmpty()) {
+      isShedding = true;
+      List<ClusterMember> slowMembers = slow.stream().map(roster::member).toList();
+      adopt(PlacementPlanner.resting(roster, slowMembers), roster.code(), latest);
+      gains.keySet().forEach(member -> askToWarmUp(member, latest));
+    }
+  }
+
+  /** That resting member gets a share again in the next plan. */
+  public void recovered(int worker) {
+    resting.remove(roster.member(worker));
+  }
+
   /** Sees to it that a new generation begins, even if nothing changes. */
   public void renew() {
     planAtOnce(roster);
@@ -184,6 +211,10 @@ public final class Reconfigurator {
     return cold.isEmpty() ? Optional.ofNullable(plan) : Optional.empty();
   }
 
+  public boolean isWarmingUp() {
+    return !cold.isEmpty();
+  }
+
   /** The members that have kept a plan waiting for a while: to warm up, or then to take over. */
   public List<Integer> awaitedMembers() {
     if (plan == null || clock.now() - plannedAt < timeouts.silenceMillis()) {
@@ -201,7 +232,9 @@ public final class Reconfigurator {
     forgetSilentJoins();
     leaveOutJoinersThatDoNotAnswer();
     measureLoad(openedCount);
-    replan(latest);
+    if (!isShedding) {
+      replan(latest);
+    }
     gains.keySet().forEach(member -> askToWarmUp(member, latest));
   }
 
@@ -222,7 +255,7 @@ public final class Reconfigurator {
   /** Returns what the workers will gain, if that has changed since the last call. */
   public Optional<Message.Gains> takeChangedGains() {
     List<Message.Gain> present = new ArrayList<>();
-    gains.forEach((member, catchUp) -> present.add(new Message.Gain(member, catchUp.partitions())));
+    gains.forEach((member, catchUp) -> present.add(new Message.Gain(member, catchUp.fetched())));
     boolean hasChanged = !present.equals(takenGains);
     takenGains = present;
     return hasChanged ? Optional.of(new Message.Gains(present)) : Optional.empty();
@@ -331,10 +364,13 @@ public final class Reconfigurator {
     }
     boolean isRampOver =
         clock.now() - startedAt >= (isBusy ? settings.rampMillis() : LOAD_WINDOW_MILLIS);
-    if (plan == null
-        && steady
-        && ((unbalanced && isRampOver) || !wanted.equals(roster.members()))) {
-      adopt(PlacementPlanner.balanced(roster, wanted, candidates()), roster.code(), latest);
+    boolean isWanted =
+        (unbalanced && isRampOver)
+            || !wanted.equals(roster.members())
+            || !resting.equals(roster.restingMembers());
+    if (plan == null && steady && isWanted) {
+      adopt(
+          PlacementPlanner.balanced(roster, wanted, candidates(), resting), roster.code(), latest);
     }
   }
 
@@ -380,17 +416,21 @@ public final class Reconfigurator {
     answeredAt.clear();
     gains.clear();
     cold.clear();
-    Map<String, BitSet> keptNow = new TreeMap<>();
-    roster
-        .assignments()
-        .forEach(assignment -> keptNow.put(assignment.member().name(), assignment.kept()));
+    Map<String, PartitionAssignment> present = new TreeMap<>();
+    roster.assignments().forEach(each -> present.put(each.member().name(), each));
     for (PartitionAssignment assignment : assignments) {
-      BitSet gained = assignment.kept();
-      gained.andNot(keptNow.getOrDefault(assignment.member().name(), new BitSet()));
-      if (!gained.isEmpty()
+      BitSet fetched = assignment.kept();
+      BitSet promoted = new BitSet();
+      if (present.get(assignment.member().name()) instanceof PartitionAssignment now) {
+        fetched.andNot(now.kept());
+        promoted.or(assignment.owned());
+        promoted.and(now.standby());
+      }
+      CatchUp catchUp = new CatchUp(fetched, promoted, latest.number());
+      if (!catchUp.partitions().isEmpty()
           || !code.equals(roster.code())
           || !members.contains(assignment.member())) {
-        gains.put(assignment.member(), new CatchUp(gained, latest.number()));
+        gains.put(assignment.member(), catchUp);
         cold.add(assignment.member());
       }
     }

@@ -24,6 +24,8 @@ public enum LifecycleEvent {
   SUSPECTED_GONE,
   SUSPECTED_LINK,
   FOUND_STRAGGLER,
+  BEGAN_REST,
+  ENDED_REST,
   @Tag(1)
   DISMISSED_AS_SLOW,
   @Tag(2)

@@ -73,6 +73,12 @@ public interface Platform {
   /** Those of the thread that runs the requests on busy objects, which has no probe of its own. */
   ThreadTimes hostThreadTimes();
 
+  /**
+   * For how long in all its machine has kept the whole process from running. Pauses of a few
+   * milliseconds are left out, and so are the collector's, which come with the load.
+   */
+  long pausedNanos();
+
   /** For the time of a batch. It may jump either way. */
   long wallMillis();
 

@@ -1,5 +1,6 @@
 package baton.engine.cluster.serving;
 
+import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.layout.PacketRoutes;
 import baton.engine.cluster.wire.MemberChannel;
@@ -61,8 +62,9 @@ final class ActorPackets {
 
   /** An actor's address is its role's number times the number of workers, plus its worker. */
   Topology topology(List<Integer> foreignWorkers) {
-    return new Topology(
-        channel.roster().placement(), workerCount, workerCount, Set.copyOf(foreignWorkers));
+    Roster roster = channel.roster();
+    return new Topology(roster.placement(), workerCount, workerCount, Set.copyOf(foreignWorkers))
+        .sparing(roster.restingMembers().stream().map(roster::indexOf).toList());
   }
 
   void send(List<Envelope> envelopes) {

@@ -11,9 +11,14 @@ public final class WorkerClock {
 
   private static final long MAX_TICK_MILLIS = 4L * Settings.TICK_MILLIS;
 
+  /** A pause has faded to about a third after this long. */
+  private static final double PAUSES_FADE_MILLIS = 2_000;
+
   private final Platform platform;
   private long lastTickMillis;
   private long runningMillis;
+  private long pausedMillis;
+  private double recentPausesMillis;
 
   public WorkerClock(Platform platform) {
     this.platform = platform;
@@ -53,9 +58,22 @@ public final class WorkerClock {
     return platform.logMillis();
   }
 
+  /**
+   * The sum of the {@linkplain Platform#pausedNanos pauses} of the last few seconds. Here too a
+   * long one counts only as a short one, so that only several in a row make a large sum.
+   */
+  public long recentPausesMillis() {
+    return (long) recentPausesMillis;
+  }
+
   public void tick() {
     long millis = realMillis();
-    runningMillis += Math.clamp(millis - lastTickMillis, 0, MAX_TICK_MILLIS);
+    long stepMillis = Math.clamp(millis - lastTickMillis, 0, MAX_TICK_MILLIS);
+    runningMillis += stepMillis;
+    long lastPausedMillis = pausedMillis;
+    pausedMillis = platform.pausedNanos() / 1_000_000;
+    recentPausesMillis *= 1 - stepMillis / PAUSES_FADE_MILLIS;
+    recentPausesMillis += Math.min(pausedMillis - lastPausedMillis, MAX_TICK_MILLIS);
     lastTickMillis = millis;
   }
 }

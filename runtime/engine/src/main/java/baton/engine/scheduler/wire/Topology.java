@@ -2,6 +2,7 @@ package baton.engine.scheduler.wire;
 
 import baton.engine.state.Placement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -12,9 +13,14 @@ import java.util.stream.IntStream;
  *
  * @param shards which shard owns each partition
  * @param foreignWorkers see {@link #isForeign}. If there are any, each worker has all three actors
+ * @param idleWorkers those whose hosts are given nothing: the foreign, and any that are spared
  */
 public record Topology(
-    Placement shards, int hostCount, int slowHostCount, Set<Integer> foreignWorkers) {
+    Placement shards,
+    int hostCount,
+    int slowHostCount,
+    Set<Integer> foreignWorkers,
+    Set<Integer> idleWorkers) {
   /** The addressee of an envelope that has one {@link ActorMessage.Barrier}. */
   public static final int EVERY_OWNER = -1;
 
@@ -32,8 +38,21 @@ public record Topology(
     }
   }
 
+  public Topology(Placement shards, int hostCount, int slowHostCount, Set<Integer> foreignWorkers) {
+    this(shards, hostCount, slowHostCount, foreignWorkers, foreignWorkers);
+  }
+
   public Topology(Placement shards, int hostCount, int slowHostCount) {
     this(shards, hostCount, slowHostCount, Set.of());
+  }
+
+  /** The same, but those workers' hosts stay idle too, unless no other would be left. */
+  public Topology sparing(List<Integer> workers) {
+    Set<Integer> idle = new HashSet<>(idleWorkers);
+    idle.addAll(workers);
+    return idle.size() < hostCount
+        ? new Topology(shards, hostCount, slowHostCount, foreignWorkers, Set.copyOf(idle))
+        : this;
   }
 
   /**
@@ -45,9 +64,9 @@ public record Topology(
     return foreignWorkers.contains(worker);
   }
 
-  /** How many hosts are not on foreign workers. */
+  /** How many hosts are not on idle workers. */
   public int usableHostCount() {
-    return hostCount - foreignWorkers.size();
+    return hostCount - idleWorkers.size();
   }
 
   public int shardCount() {
@@ -81,7 +100,7 @@ public record Topology(
 
   /** Whether that host is given objects and requests. */
   public boolean isInUse(int host) {
-    return host >= lowestHostInUse() && !isForeign(host - shardCount());
+    return host >= lowestHostInUse() && !idleWorkers.contains(host - shardCount());
   }
 
   public int highestHostInUse() {

@@ -6,7 +6,7 @@ import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 
 class CatchUpTest {
-  private final CatchUp catchUp = new CatchUp(new BitSet(), 100);
+  private final CatchUp catchUp = new CatchUp(new BitSet(), new BitSet(), 100);
 
   @Test
   void aWorkerWithinOneSnapshotIsReadyAtOnce() {
