@@ -181,7 +181,8 @@ public final class FleetSimulation {
           }
         };
     SimulatedMachine machine = cluster.anyMachine();
-    if (machine.process().orElse(null) instanceof SimulatedProcess process) {
+    if (machine.process().orElse(null) instanceof SimulatedProcess process
+        && !process.worker.status().isResting()) {
       openPosts.put(indexes[0], new OpenPost(machine, () -> post(calls, indexes, replies, done)));
       process.post(worker -> worker.submit(indexes[0], post, callback));
     } else {

@@ -112,7 +112,7 @@ class BusyClusterTest {
   }
 
   @Test
-  void aSlowWorkerStaysUntilItsPartitionsHaveStandbysAgain() {
+  void aSlowWorkerKeepsItsWorkUntilItsPartitionsHaveStandbysAgain() {
     serveFor(3 * SECOND);
     cluster.network.loses =
         peerMessage -> PeerMessage.CODEC.holds(peerMessage, PeerMessage.Fill.class);
@@ -128,8 +128,11 @@ class BusyClusterTest {
         .orElseThrow()
         .burden(SimulatedProcess::holdUp, 0.8, 60 * SECOND);
 
-    assertThat(eventLoop.runUntil(() -> total("dismissed_as_slow") > 0, 15 * SECOND)).isTrue();
-    assertThat(total("slow_dismissals_put_off")).isPositive();
+    assertThat(eventLoop.runUntil(() -> total("straggler_held_up") > 0, 15 * SECOND)).isTrue();
+    assertThat(total("restored_from_deltas")).as("found before its standbys are whole").isZero();
+
+    assertThat(eventLoop.runUntil(() -> total("began_rest") > 0, 10 * SECOND)).isTrue();
+    assertThat(total("dismissed_as_slow")).isZero();
     assertThat(total("restored_from_deltas")).isGreaterThanOrEqualTo(2);
   }
 

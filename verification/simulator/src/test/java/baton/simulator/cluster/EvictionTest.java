@@ -306,15 +306,15 @@ class EvictionTest extends ClusterFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
-  void aWorkerThatStaysSlowIsReplacedAndReturnsWhenItIsWell(int worker) {
+  void aWorkerThatStaysSlowRestsAndReturnsWhenItIsWell(int worker) {
     form(5);
     SimulatedMachine victim = machineOf(worker);
     victim.lagMicros = 100 * MILLI;
     serveFor(50 * SECOND);
-    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
+    assertThat(workingNames()).hasSize(4).doesNotContain(victim.name());
 
     victim.lagMicros = 0;
-    assertThat(eventLoop.runUntil(cluster::isWhole, 30 * SECOND)).isTrue();
+    assertThat(eventLoop.runUntil(this::areAllWorking, 30 * SECOND)).isTrue();
   }
 
   @ParameterizedTest

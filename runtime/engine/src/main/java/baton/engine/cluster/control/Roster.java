@@ -97,6 +97,10 @@ public record Roster(
   }
 
   /** See {@link PartitionAssignment#isResting}. */
+  public boolean isResting(int worker) {
+    return assignments.get(worker).isResting();
+  }
+
   public List<ClusterMember> restingMembers() {
     return assignments.stream()
         .filter(PartitionAssignment::isResting)

@@ -138,7 +138,10 @@ public final class StragglerDetector {
     if (!slow.isEmpty()) {
       dismissIfSheddingStalls();
     } else if (turn.isDue(periodMillis) || all.stream().anyMatch(SlownessSignal.PAUSED::matters)) {
-      judge(all, comparison.examine(all, trustedSignals(isReplayAdvancing)));
+      chooseAmong(comparison.examine(all, trustedSignals(isReplayAdvancing)));
+      all.stream()
+          .filter(each -> channel.roster().isResting(each.worker()))
+          .forEach(this::judgeResting);
     }
   }
 
@@ -182,18 +185,15 @@ public final class StragglerDetector {
     return signals;
   }
 
-  private void judge(List<HealthReport> all, List<Finding> findings) {
+  private void chooseAmong(List<Finding> findings) {
     Roster roster = channel.roster();
-    int maxCount =
-        Math.min(
-            Math.ceilDiv(roster.size(), MAX_FOUND_DIVISOR),
-            PlacementPlanner.maxRestingOf(roster.size()) - roster.restingMembers().size());
+    int maxCount = maxSheddingCount();
     Set<Integer> found = new TreeSet<>();
     for (Finding finding : findings) {
-      ClusterMember member = roster.member(finding.worker());
-      if (isResting(finding.worker()) || found.contains(finding.worker())) {
+      if (roster.isResting(finding.worker()) || found.contains(finding.worker())) {
         continue;
-      } else if (found.size() < maxCount && dismissals.allows(member)) {
+      }
+      if (found.size() < maxCount && dismissals.allows(roster.member(finding.worker()))) {
         found.add(finding.worker());
         explain(finding);
       } else {
@@ -202,21 +202,29 @@ public final class StragglerDetector {
     }
     slow = List.copyOf(found);
     foundAt = clock.now();
-    for (HealthReport each : all) {
-      int worker = each.worker();
-      int wellWindows = comparison.wellWindowsOf(worker);
-      if (isResting(worker) && wellWindows >= WINDOWS_TO_RECOVER && each.hasRestedEnough()) {
-        reconfigurator.recovered(worker);
-      } else if (isResting(worker)
-          && wellWindows == 0
-          && each.speed().window() >= WINDOWS_TO_RECOVER) {
-        dismissals.stayedSlow(roster.member(worker));
-      }
-    }
   }
 
-  private boolean isResting(int worker) {
-    return channel.roster().assignments().get(worker).isResting();
+  /**
+   * None while a resting member is well, since its trouble has then probably moved with its work.
+   */
+  private int maxSheddingCount() {
+    Roster roster = channel.roster();
+    List<ClusterMember> resting = roster.restingMembers();
+    if (resting.stream().anyMatch(each -> comparison.wellWindowsOf(roster.indexOf(each)) > 0)) {
+      return 0;
+    }
+    return Math.min(
+        Math.ceilDiv(roster.size(), MAX_FOUND_DIVISOR),
+        PlacementPlanner.maxRestingOf(roster.size()) - resting.size());
+  }
+
+  private void judgeResting(HealthReport report) {
+    int wellWindows = comparison.wellWindowsOf(report.worker());
+    if (wellWindows >= WINDOWS_TO_RECOVER && report.hasRestedEnough()) {
+      reconfigurator.recovered(report.worker());
+    } else if (wellWindows == 0 && report.speed().window() >= WINDOWS_TO_RECOVER) {
+      dismissals.stayedSlow(channel.roster().member(report.worker()));
+    }
   }
 
   private void explain(Finding finding) {

@@ -253,10 +253,16 @@ public final class Links {
     }
   }
 
-  /** If this worker is the slow one, all its links look alike, and it accuses nobody. */
+  /**
+   * If this worker is the slow one, all its links look alike, and it accuses nobody. No request
+   * waits for a resting member's links.
+   */
   private void findSlow() {
     List<LinkState> measured =
-        used.stream().filter(link -> link.watched && link.roundTrips >= MIN_ROUND_TRIPS).toList();
+        used.stream()
+            .filter(link -> link.watched && link.roundTrips >= MIN_ROUND_TRIPS)
+            .filter(link -> !roster.isResting(self) && !roster.isResting(link.worker))
+            .toList();
     long[] means = measured.stream().mapToLong(LinkState::meanRoundTripMillis).sorted().toArray();
     for (LinkState link : measured) {
       long typicalMillis = means[(means.length - 1) / 2];
