@@ -139,8 +139,8 @@ public final class PlacementPlanner {
         previous.members().stream().sorted(Comparator.comparing(resting::contains)).toList();
     PlacementPlanner planner = new PlacementPlanner(Optional.of(previous), members, resting);
     planner.swapRestingOwnersWithStandbys();
-    planner.adoptOrphans();
-    return planner.assignments();
+    boolean hasOrphans = Arrays.stream(planner.owners).anyMatch(owner -> owner == NOBODY);
+    return hasOrphans ? planner.finish() : planner.assignments();
   }
 
   /** How many of that many members may be without work at once. */
