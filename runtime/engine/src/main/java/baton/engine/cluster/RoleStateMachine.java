@@ -16,6 +16,7 @@ import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.wire.EarlyMessages;
 import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.scheduler.origin.Lessons;
 import baton.engine.waits.PauseStage;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -39,6 +40,9 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
   private Joiner joiner;
   private LeaderElect leaderElect;
   private Generation generation;
+
+  /** What the last generation's scheduler has learnt, until the next has it. */
+  private Optional<Lessons> lessons = Optional.empty();
 
   /** For each deploy that this worker has been asked for in this generation, by its code's hash. */
   private final Map<String, SwitchApproval> approvals = new HashMap<>();
@@ -235,6 +239,8 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
             event -> services.telemetry().notice(event, "in generation " + roster.generation()));
     services.settings().adopt(agreedSettings);
     generation = new Generation(services, roster, snapshot, this);
+    generation.scheduler().inherit(lessons);
+    lessons = Optional.empty();
     generation.start(agreedSettings);
   }
 
@@ -326,6 +332,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
    */
   private void seek() {
     asOutsider(Joiner::close);
+    lessons = Optional.empty(); // They would be out of date by its return.
     services.localStore().want(new BitSet(), new BitSet());
     services.localStore().resumeOthersSoon();
     joiner =
@@ -350,6 +357,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       leaderElect.abandon();
     }
     if (generation != null) {
+      lessons = generation.scheduler().lessons();
       generation.close();
       services.admission().generationEnded();
       ended.accept(generation);

@@ -7,6 +7,7 @@ import baton.engine.run.CrashMarker;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.BatchReport;
 import baton.engine.scheduler.common.SchedulerCounters;
+import baton.engine.scheduler.origin.Lessons;
 import baton.engine.scheduler.origin.RequestOrigin;
 import baton.engine.scheduler.origin.SharedReads;
 import baton.engine.scheduler.owner.ColdReads;
@@ -67,6 +68,16 @@ public final class Shard {
     origin = new RequestOrigin(context, outbox, marker, counters);
     sharedReads = new SharedReads(context.tuning().shareMillis(), origin::submit, counters);
     visits = new Visits(context, owner, knownBusy::contains, outbox, marker, counters);
+  }
+
+  /** For the shard of this worker's next generation. */
+  public Lessons lessons() {
+    return origin.lessons();
+  }
+
+  /** Call it before anything else. */
+  public void inherit(Lessons lessons, long nowNanos) {
+    origin.inherit(lessons, nowNanos);
   }
 
   /** The caller bounds how many are open, by {@link #room} and {@link #openCount}. */

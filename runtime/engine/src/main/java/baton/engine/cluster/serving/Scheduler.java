@@ -19,6 +19,7 @@ import baton.engine.run.VisitFailure;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.PeerMemory;
 import baton.engine.scheduler.common.SchedulerTuning;
+import baton.engine.scheduler.origin.Lessons;
 import baton.engine.scheduler.wire.Envelope;
 import baton.engine.scheduler.wire.Topology;
 import baton.engine.settings.Tuning;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -83,6 +85,9 @@ public final class Scheduler {
 
   private SchedulerControl.Serve served;
 
+  /** Those of an earlier generation, until this one serves. */
+  private Optional<Lessons> inherited = Optional.empty();
+
   /** Null on every worker but the leader. */
   private Ordering ordering;
 
@@ -113,6 +118,19 @@ public final class Scheduler {
     pending = new PendingIndex(overlay);
     cutNumber = context.snapshot().number();
     storedNumber = cutNumber;
+  }
+
+  /** Call it before this scheduler serves. */
+  public void inherit(Optional<Lessons> lessons) {
+    inherited = lessons;
+  }
+
+  /** For the next generation's. There are none after a failure that a request may have caused. */
+  public Optional<Lessons> lessons() {
+    if (hasEnded) {
+      return Optional.empty();
+    }
+    return actors == null ? inherited : Optional.of(actors.shard().lessons());
   }
 
   /** Says that this worker has its partitions and that code. Packets may arrive earlier. */
@@ -371,6 +389,9 @@ public final class Scheduler {
             this::cut,
             this::fail,
             this::runUnlessEnded);
+    inherited.ifPresent(
+        lessons -> actors.shard().inherit(lessons, context.clock().monotonicNanos()));
+    inherited = Optional.empty();
     context.ready().accept(new Ready.Serving(serve.first().firstPosition(), pending));
     receiveEarly();
   }

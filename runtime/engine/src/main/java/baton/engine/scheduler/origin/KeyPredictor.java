@@ -2,6 +2,7 @@ package baton.engine.scheduler.origin;
 
 import baton.abi.EntityType;
 import baton.engine.batch.Submission;
+import baton.engine.scheduler.wire.KeyTypes;
 import baton.steps.calls.CallBytes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -91,6 +92,33 @@ final class KeyPredictor {
   /** It is empty while keys cannot be predicted. */
   List<Prediction> predictions() {
     return predictions;
+  }
+
+  List<Lessons.Key> lessons() {
+    return predictions.stream()
+        .map(
+            each ->
+                new Lessons.Key(
+                    each.pattern.type().name(),
+                    each.pattern.pieces(),
+                    each.writes,
+                    each.mayBeBusy,
+                    each.isOnTheJourney))
+        .toList();
+  }
+
+  /** It predicts those keys until its samples disagree, unless one's class has gone. */
+  void inherit(List<Lessons.Key> keys, KeyTypes types) {
+    List<Prediction> inherited = new ArrayList<>();
+    for (Lessons.Key key : keys) {
+      if (!(types.named(key.typeName()).orElse(null) instanceof EntityType type)) {
+        return;
+      }
+      KeyPattern pattern = new KeyPattern(type, key.pieces());
+      inherited.add(
+          new Prediction(pattern, 0, key.writes(), key.mayBeBusy(), key.isOnTheJourney()));
+    }
+    predictions = inherited;
   }
 
   /** The anchor is one of the keys, or null. */

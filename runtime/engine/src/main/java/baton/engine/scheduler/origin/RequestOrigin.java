@@ -112,6 +112,22 @@ public final class RequestOrigin {
     timeMillis = context.first().timeMillis();
   }
 
+  /** Call it last of all. */
+  public Lessons lessons() {
+    Map<String, List<Lessons.Key>> keys = new HashMap<>();
+    predictors.forEach((workflow, predictor) -> keys.put(workflow, predictor.lessons()));
+    return new Lessons(scout.busyObjects(), keys, policy.hostedWorkflows());
+  }
+
+  /** Call it first of all. */
+  public void inherit(Lessons lessons, long monotonicNanos) {
+    lessons.predictedKeys.forEach(
+        (workflow, keys) -> predictorOf(workflow).inherit(keys, context.types()));
+    lessons.hostedWorkflows.forEach(policy::inheritHosted);
+    scout.setClocks(monotonicNanos, timeMillis);
+    scout.inherit(lessons.busyObjects);
+  }
+
   /** The requests that have run, and wait for their manifests. */
   public int heldCount() {
     return answers.count();
@@ -314,14 +330,17 @@ public final class RequestOrigin {
 
   private void predict(OpenRequest request, String workflow) {
     Submission.Call call = (Submission.Call) request.submission();
-    KeyPredictor predictor =
-        predictors.computeIfAbsent(
-            workflow, _ -> new KeyPredictor(context.tuning().patternSamples()));
+    KeyPredictor predictor = predictorOf(workflow);
     if (predictor.samplesNext()) {
       request.learner = predictor;
     } else if (KeyPredictor.isSmall(call)) {
       request.predictions = predictor.predictions();
     }
+  }
+
+  private KeyPredictor predictorOf(String workflow) {
+    return predictors.computeIfAbsent(
+        workflow, _ -> new KeyPredictor(context.tuning().patternSamples()));
   }
 
   private OpenRequest requestOf(long age) {

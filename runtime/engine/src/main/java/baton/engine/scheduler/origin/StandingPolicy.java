@@ -4,6 +4,8 @@ import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.SchedulerTuning;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A heuristic: which workflows get a position before they travel. A position that is struck costs
@@ -41,6 +43,17 @@ final class StandingPolicy {
 
   StandingPolicy(ActorContext context) {
     this.context = context;
+  }
+
+  /** Those that get no position. */
+  Set<String> hostedWorkflows() {
+    return scores.keySet().stream()
+        .filter(workflow -> !scores.get(workflow).deservesPosition())
+        .collect(Collectors.toSet());
+  }
+
+  void inheritHosted(String workflow) {
+    scoreOf(workflow).value = 0;
   }
 
   Score scoreOf(String workflow) {

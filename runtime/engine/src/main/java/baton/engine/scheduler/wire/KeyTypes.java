@@ -39,6 +39,10 @@ public final class KeyTypes {
     return number == record.number() ? record : entities.get(number);
   }
 
+  public Optional<EntityType> named(String name) {
+    return name.equals(record.name()) ? Optional.of(record) : entityNamed(name);
+  }
+
   public Optional<EntityType> entityNamed(String name) {
     return entities.stream().filter(type -> type.name().equals(name)).findFirst();
   }
