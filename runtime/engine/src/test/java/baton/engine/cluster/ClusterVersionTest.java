@@ -72,7 +72,7 @@ class ClusterVersionTest {
                   if (method.getName().equals("send")) {
                     addressesSentTo.add(arguments[0]);
                   }
-                  return method.getName().equals("monotonicNanos") ? nanos : null;
+                  return method.getName().equals("monotonicNanos") ? nanos : 0L;
                 });
     WorkerClock clock = new WorkerClock(platform);
     Reconfigurator reconfigurator =

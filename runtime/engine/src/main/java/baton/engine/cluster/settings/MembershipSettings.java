@@ -37,7 +37,7 @@ public record MembershipSettings(
         @Range(min = 0)
         int silenceMarginMillis,
     @Help(
-            "A worker far slower than its peers is replaced after this long, or sooner for "
+            "A worker far slower than its peers sheds its work after this long, or sooner for "
                 + "its thread.")
         @Agreed
         @Range(min = 1_000)
