@@ -136,12 +136,17 @@ class FaultCampaignTest {
   @Test
   void racesForKeysHoldThemToo() {
     CampaignResults<String> report = new FaultCampaign().withRaces().run(Seeds.first(100));
-    CampaignResults<String> eager =
-        new FaultCampaign().withRaces().allEager().run(Seeds.first(100));
-
     assertThat(report.failures()).isEmpty();
-    assertThat(eager.failures()).isEmpty();
-    assertThat(eager.totals().get("crashes_met_by_heavy_requests")).isGreaterThanOrEqualTo(2);
+
+    // A hundred seeds meet this only a few times, and any new message draws them anew.
+    long metCount = 0;
+    for (int first = 0; metCount < 2 && first < 1_000; first += 100) {
+      CampaignResults<String> eager =
+          new FaultCampaign().withRaces().allEager().run(Seeds.from(first, 100));
+      assertThat(eager.failures()).isEmpty();
+      metCount += eager.totals().getOrDefault("crashes_met_by_heavy_requests", 0L);
+    }
+    assertThat(metCount).isGreaterThanOrEqualTo(2);
   }
 
   @Test
