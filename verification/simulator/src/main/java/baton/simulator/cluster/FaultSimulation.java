@@ -328,7 +328,10 @@ public final class FaultSimulation {
           raiseBudgetIfNeeded();
           return condition.getAsBoolean();
         };
-    if (!eventLoop.runUntil(withAWorker, micros)) {
+    // A member that stays away is a fault that lasts for as long as the others must wait for it.
+    if (!eventLoop.runUntil(withAWorker, micros)
+        && !eventLoop.runUntil(
+            withAWorker, Math.max(0, cluster.awaitsWorkersUntil + micros - eventLoop.now()))) {
       eventLoop.trace("settings", cluster.settings.toString());
       cluster
           .processes()

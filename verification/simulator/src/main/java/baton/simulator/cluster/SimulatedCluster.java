@@ -48,6 +48,12 @@ final class SimulatedCluster {
   int workersPerMachine = 1;
 
   Consumer<LifecycleEvent> noticeObserver = _ -> {};
+
+  /**
+   * Until then a leader may serve nobody on purpose, since a missing member's disk could object.
+   */
+  long awaitsWorkersUntil;
+
   BiConsumer<DelayKind, String> delayObserver = (_, _) -> {};
 
   /** The chance that a job takes very long to start, or to report. */

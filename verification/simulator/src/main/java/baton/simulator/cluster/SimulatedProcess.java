@@ -304,6 +304,10 @@ final class SimulatedProcess implements Platform {
     if (notice == LifecycleEvent.REQUEST_FAILED) {
       cluster.poisonRequests.requirePoisonRequestIn(detail);
     }
+    if (notice == LifecycleEvent.AWAITING_WORKERS) {
+      cluster.awaitsWorkersUntil =
+          eventLoop.now() + worker.settings().membership().coldStartMillis() * MILLI;
+    }
     cluster.noticeObserver.accept(notice);
   }
 
