@@ -220,7 +220,7 @@ final class Generation implements MemberChannel {
         memberRole.isDiskBehind(),
         logTroubleMillis() > 0,
         memberRole.stalledPercent(),
-        services.membership().hasRestedEnough());
+        services.membership().rests().hasRestedEnough());
     asLeader(leader -> leader.tick(monitor, isReplayAdvancing()));
     if (leaderRole != null && memberRole.isServing()) {
       clusterClock.tick();

@@ -234,6 +234,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
                     roster.member(BroadcastTree.LEADER).name(),
                     snapshot.number()));
     membership
+        .rests()
         .entered(roster)
         .ifPresent(
             event -> services.telemetry().notice(event, "in generation " + roster.generation()));

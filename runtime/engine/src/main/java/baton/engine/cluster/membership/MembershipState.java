@@ -1,18 +1,16 @@
 package baton.engine.cluster.membership;
 
 import baton.engine.cluster.control.ControlLogState;
-import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.SilenceLimit;
-import java.util.List;
 import java.util.Optional;
 
 /**
  * What a worker remembers about its membership across generations: the latest generation that it
  * knows, so that it never goes back to an older one, and how often it has dropped out lately, so
- * that it backs off before it joins or works again.
+ * that it backs off before it joins again.
  */
 public final class MembershipState {
   private static final long FORGIVEN_AFTER_MILLIS = 30_000;
@@ -20,15 +18,15 @@ public final class MembershipState {
   private static final int MAX_DOUBLINGS = 4;
 
   /**
-   * The first wait of a worker that rests, or was dismissed as slow. It is longer, since only
-   * another try under load shows whether it has recovered, and that may slow everyone again.
+   * The first wait of a worker that was dismissed as slow. It is longer, since only another try as
+   * a member shows whether it has recovered, and that may slow everyone again.
    */
   private static final long FIRST_SLOW_PENALTY_MILLIS = 20_000;
 
   private static final long MAX_SLOW_PENALTY_MILLIS = 900_000;
 
   /** A starved worker may keep up for as long as the load is light, or its own share is small. */
-  private static final long SLOWNESS_FORGIVEN_AFTER_MILLIS = 300_000;
+  static final long SLOWNESS_FORGIVEN_AFTER_MILLIS = 300_000;
 
   private static final long FIRST_PROBATION_MILLIS = 10_000;
 
@@ -45,6 +43,7 @@ public final class MembershipState {
   private final ClusterMember self;
   private final WorkerClock clock;
   private final Dismissals dismissals;
+  private final Rests rests;
   private final BrokenLinks brokenLinks;
   private final JoinBans joinBans;
   private final SilenceLimit silenceLimit = new SilenceLimit();
@@ -52,12 +51,6 @@ public final class MembershipState {
   private long latestUsed = ControlLogState.NO_GENERATION;
   private long admittedAt;
   private long exitedAt;
-  private List<ClusterMember> resting = List.of();
-  private long restEndsAt;
-
-  /** When it was last admitted, or ended a rest. */
-  private long workingSince;
-
   private int recentExits;
   private int recentSlowExits;
   private LifecycleEvent dismissal;
@@ -71,12 +64,17 @@ public final class MembershipState {
     this.self = self;
     this.clock = clock;
     dismissals = new Dismissals(clock);
+    rests = new Rests(self, clock, dismissals);
     brokenLinks = new BrokenLinks(clock);
     joinBans = new JoinBans(clock);
   }
 
   public Dismissals dismissals() {
     return dismissals;
+  }
+
+  public Rests rests() {
+    return rests;
   }
 
   BrokenLinks brokenLinks() {
@@ -132,7 +130,6 @@ public final class MembershipState {
 
   public void admitted() {
     admittedAt = clock.now();
-    workingSince = admittedAt;
     if (wasDismissed() && recentSlowExits > 0 && admittedAt - exitedAt < penaltyMillis()) {
       recentSlowExits--; // A new leader called it back early, so this return does not add to its
       // back-off.
@@ -146,46 +143,11 @@ public final class MembershipState {
     if (clock.now() - admittedAt >= FORGIVEN_AFTER_MILLIS) {
       recentExits = 0;
     }
-    forgiveOldSlowness();
-    recentExits++;
-    recentSlowExits += dismissal == LifecycleEvent.DISMISSED_AS_SLOW ? 1 : 0;
-  }
-
-  /** Notes who rests in the generation that it enters. Says so if its own rest begins or ends. */
-  public Optional<LifecycleEvent> entered(Roster roster) {
-    List<ClusterMember> before = resting;
-    resting = roster.restingMembers();
-    List<ClusterMember> newlyResting =
-        resting.stream().filter(each -> !before.contains(each)).toList();
-    if (!newlyResting.isEmpty()) {
-      dismissals.add(newlyResting);
-    }
-    if (newlyResting.contains(self)) {
-      forgiveOldSlowness();
-      recentSlowExits++;
-      restEndsAt = clock.now() + slowPenaltyMillis();
-      return Optional.of(LifecycleEvent.BEGAN_REST);
-    } else if (before.contains(self) && !resting.contains(self)) {
-      workingSince = clock.now();
-      return Optional.of(LifecycleEvent.ENDED_REST);
-    }
-    return Optional.empty();
-  }
-
-  /** Whether its last rest has lasted as long as it must. */
-  public boolean hasRestedEnough() {
-    return clock.now() >= restEndsAt;
-  }
-
-  private void forgiveOldSlowness() {
-    if (clock.now() - workingSince >= SLOWNESS_FORGIVEN_AFTER_MILLIS) {
+    if (clock.now() - admittedAt >= SLOWNESS_FORGIVEN_AFTER_MILLIS) {
       recentSlowExits = 0;
     }
-  }
-
-  private long slowPenaltyMillis() {
-    return Math.min(
-        quadrupled(FIRST_SLOW_PENALTY_MILLIS, recentSlowExits - 1), MAX_SLOW_PENALTY_MILLIS);
+    recentExits++;
+    recentSlowExits += dismissal == LifecycleEvent.DISMISSED_AS_SLOW ? 1 : 0;
   }
 
   void dismissed(LifecycleEvent why) {
@@ -235,7 +197,7 @@ public final class MembershipState {
    */
   long penaltyMillis() {
     if (wasDismissed() && recentSlowExits > 0) {
-      return slowPenaltyMillis();
+      return slowPenaltyMillis(recentSlowExits);
     }
     return recentExits < 2 ? 0 : FIRST_PENALTY_MILLIS << Math.min(recentExits - 2, MAX_DOUBLINGS);
   }
@@ -247,6 +209,11 @@ public final class MembershipState {
   long probationMillis() {
     int earlierExits = recentExits - 1 + (wasDismissed() ? SURE_EXIT_WEIGHT : 0);
     return recentExits == 0 ? 0 : quadrupled(FIRST_PROBATION_MILLIS, earlierExits);
+  }
+
+  /** The wait of a worker that has lately been slow so many times. */
+  static long slowPenaltyMillis(int count) {
+    return Math.min(quadrupled(FIRST_SLOW_PENALTY_MILLIS, count - 1), MAX_SLOW_PENALTY_MILLIS);
   }
 
   private static long quadrupled(long millis, int times) {
