@@ -14,9 +14,9 @@ import baton.engine.cluster.membership.MembershipState;
 import baton.engine.cluster.membership.WonClaim;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
+import baton.engine.cluster.serving.Scheduler;
 import baton.engine.cluster.wire.EarlyMessages;
 import baton.engine.cluster.wire.PeerMessage;
-import baton.engine.scheduler.origin.Lessons;
 import baton.engine.waits.PauseStage;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -42,7 +42,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
   private Generation generation;
 
   /** What the last generation's scheduler has learnt, until the next has it. */
-  private Optional<Lessons> lessons = Optional.empty();
+  private Scheduler.Legacy legacy = Scheduler.Legacy.NONE;
 
   /** For each deploy that this worker has been asked for in this generation, by its code's hash. */
   private final Map<String, SwitchApproval> approvals = new HashMap<>();
@@ -240,8 +240,8 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
             event -> services.telemetry().notice(event, "in generation " + roster.generation()));
     services.settings().adopt(agreedSettings);
     generation = new Generation(services, roster, snapshot, this);
-    generation.scheduler().inherit(lessons);
-    lessons = Optional.empty();
+    generation.scheduler().inherit(legacy);
+    legacy = Scheduler.Legacy.NONE;
     generation.start(agreedSettings);
   }
 
@@ -333,7 +333,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
    */
   private void seek() {
     asOutsider(Joiner::close);
-    lessons = Optional.empty(); // They would be out of date by its return.
+    legacy = Scheduler.Legacy.NONE; // It would be out of date by its return.
     services.localStore().want(new BitSet(), new BitSet());
     services.localStore().resumeOthersSoon();
     joiner =
@@ -358,7 +358,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       leaderElect.abandon();
     }
     if (generation != null) {
-      lessons = generation.scheduler().lessons();
+      legacy = generation.scheduler().legacy();
       generation.close();
       services.admission().generationEnded();
       ended.accept(generation);

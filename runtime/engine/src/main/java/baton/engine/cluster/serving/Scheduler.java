@@ -46,6 +46,17 @@ public final class Scheduler {
   /** How many times {@code maxUncutBytes} the changes in memory may grow to. */
   private static final int FULL_FACTOR = 4;
 
+  /** What one generation's scheduler has learnt, for the next. It can change only the speed. */
+  public static final class Legacy {
+    public static final Legacy NONE = new Legacy(Optional.empty());
+
+    private final Optional<Lessons> lessons;
+
+    private Legacy(Optional<Lessons> lessons) {
+      this.lessons = lessons;
+    }
+  }
+
   private record Early(int from, Message.Packet packet) {}
 
   private final class Relayed implements PacketRelay.Receiver {
@@ -121,16 +132,16 @@ public final class Scheduler {
   }
 
   /** Call it before this scheduler serves. */
-  public void inherit(Optional<Lessons> lessons) {
-    inherited = lessons;
+  public void inherit(Legacy legacy) {
+    inherited = legacy.lessons;
   }
 
-  /** For the next generation's. There are none after a failure that a request may have caused. */
-  public Optional<Lessons> lessons() {
+  /** For the next generation's. It is empty after a failure that a request may have caused. */
+  public Legacy legacy() {
     if (hasEnded) {
-      return Optional.empty();
+      return Legacy.NONE;
     }
-    return actors == null ? inherited : Optional.of(actors.shard().lessons());
+    return new Legacy(actors == null ? inherited : Optional.of(actors.shard().lessons()));
   }
 
   /** Says that this worker has its partitions and that code. Packets may arrive earlier. */
