@@ -21,6 +21,7 @@ import baton.review.upgrade.KotlinClasses;
 import baton.review.upgrade.LargeInitialValues;
 import baton.review.upgrade.LastDeploy;
 import baton.review.upgrade.Literals;
+import baton.review.upgrade.MoveNumbers;
 import baton.review.upgrade.Reversibility;
 import baton.review.upgrade.Review;
 import baton.review.upgrade.SearchPlan;
@@ -180,6 +181,7 @@ public final class Compatibility {
     List<String> refusals =
         Stream.of(
                 runs.obstacles(deployOf(present)),
+                MoveNumbers.obstacles(presentVersion, nextVersion),
                 obstacles,
                 hashes.obstacles(),
                 binarySearches,

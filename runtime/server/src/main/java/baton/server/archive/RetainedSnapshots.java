@@ -82,6 +82,17 @@ public final class RetainedSnapshots {
     }
   }
 
+  /** The same indexes, the other way round. */
+  public void forEachIndexFromLatest(Consumer<SnapshotIndex> visitor) {
+    Snapshot.Base base = latest.base();
+    for (long number = latest.number(); number > base.number(); number--) {
+      visitor.accept(delta(number));
+    }
+    if (base.number() > 0) {
+      visitor.accept(baseOf(latest));
+    }
+  }
+
   /** The index of that snapshot's base, which must not be the empty one. */
   public SnapshotIndex baseOf(Snapshot snapshot) {
     Snapshot.Base base = snapshot.base();

@@ -14,17 +14,22 @@ import baton.steps.UnreadableState;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import baton.steps.release.CompilerRelease;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /**
  * Has each entity stored anew whose bytes still hold the value of a dropped field, or an object
@@ -35,6 +40,11 @@ import java.util.function.BiConsumer;
  */
 final class DroppedValueRemover {
   private static final int MAX_AT_ONCE = 256;
+
+  /** Beyond this, an entity may be rewritten for several of its versions, which only takes time. */
+  private static final int MAX_REMEMBERED_KEY_BYTES = 32 << 20;
+
+  private static final int BYTES_AROUND_A_KEY = 96;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
   private final EngineThread engine;
@@ -56,21 +66,25 @@ final class DroppedValueRemover {
 
   /** Throws, and names the entity, if one cannot be stored anew. */
   synchronized void removeAll() {
-    removeFromReadable();
+    removeFromReadable(() -> true);
     if (unreadable != null) {
       throw new IllegalStateException(unreadable + UnreadableState.PROBLEM);
     }
   }
 
-  /** The same, but it passes over the entities that cannot be read, which no rewrite could help. */
-  synchronized void removeFromReadable() {
+  /**
+   * The same, but it passes over the entities that cannot be read, which no rewrite could help.
+   *
+   * @throws CancellationException once it is no longer wanted
+   */
+  synchronized void removeFromReadable(BooleanSupplier isWanted) {
     LogHead head = reader.head();
     if (head.code().blobRef().equals(doneFor)) {
       return;
     }
     unreadable = null;
     Program program = reader.program(head.code());
-    program.newDroppedValueTest().ifPresent(test -> rewriteAll(head, test));
+    program.newDroppedValueTest().ifPresent(test -> rewriteAll(head, test, isWanted));
     doneFor = unreadable == null ? head.code().blobRef() : null;
   }
 
@@ -123,7 +137,8 @@ final class DroppedValueRemover {
       return nodes.isEmpty();
     }
     // One at a time, since each reads all of its children.
-    nodes.forEach(key -> runAll(new ArrayList<>(List.of(new InternalCall.RenewFences(key)))));
+    nodes.forEach(
+        key -> runAll(new ArrayList<>(List.of(new InternalCall.RenewFences(key))), () -> true));
     hasRenewedFences = true;
     return true;
   }
@@ -146,13 +161,11 @@ final class DroppedValueRemover {
     return senders.stream().findFirst();
   }
 
-  /**
-   * A form that cannot be read is usually an early one, which was mended so that a migration would
-   * pass. So its entity is tried too.
-   */
-  private void rewriteAll(LogHead head, Program.StateTest holdsDroppedValues) {
+  /** A form that cannot be read may have been mended since, so its entity is tried too. */
+  private void rewriteAll(
+      LogHead head, Program.StateTest holdsDroppedValues, BooleanSupplier isWanted) {
     List<InternalCall> waiting = new ArrayList<>();
-    forEachWrite(
+    forEachLatestWrite(
         head,
         (name, change) -> {
           InternalCall call = new InternalCall.Rewrite(name.typeName(), name.key());
@@ -165,10 +178,10 @@ final class DroppedValueRemover {
             waiting.add(call);
           }
           if (waiting.size() == MAX_AT_ONCE) {
-            runAll(waiting);
+            runAll(waiting, isWanted);
           }
         });
-    runAll(waiting);
+    runAll(waiting, isWanted);
   }
 
   /** Visits the changes to entities that make up the snapshot, oldest first. */
@@ -187,9 +200,34 @@ final class DroppedValueRemover {
         });
   }
 
+  /** Visits each entity's latest change. An overwritten one comes only once memory runs short. */
+  private void forEachLatestWrite(LogHead head, BiConsumer<StateKey, Change> visitor) {
+    RetainedSnapshots snapshots = new RetainedSnapshots(reader, head.snapshot());
+    Set<ByteBuffer> visited = new HashSet<>();
+    AtomicLong room = new AtomicLong(MAX_REMEMBERED_KEY_BYTES);
+    snapshots.forEachIndexFromLatest(
+        index -> {
+          for (SnapshotPart part : index.parts().reversed()) {
+            for (Change change : snapshots.changes(index, part).reversed()) {
+              StateKey name = StateKey.decode(change.key());
+              ByteBuffer key = ByteBuffer.wrap(change.key());
+              if (name.isEntity() && !visited.contains(key)) {
+                if (room.addAndGet(-key.remaining() - BYTES_AROUND_A_KEY) >= 0) {
+                  visited.add(key);
+                }
+                visitor.accept(name, change);
+              }
+            }
+          }
+        });
+  }
+
   /** Empties the list. A rewrite may run twice, so each try has a new ID. */
-  private void runAll(List<InternalCall> calls) {
+  private void runAll(List<InternalCall> calls, BooleanSupplier isWanted) {
     while (!calls.isEmpty()) {
+      if (!isWanted.getAsBoolean()) {
+        throw new CancellationException("another worker has taken it over");
+      }
       long logMillis = engine.logTimeMillis();
       List<Submission> submissions =
           calls.stream().<Submission>map(call -> withId(call, logMillis)).toList();

@@ -11,6 +11,7 @@ import baton.server.disk.HashDisk;
 import baton.steps.program.Program;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -145,11 +146,20 @@ final class PurgeSchedule implements Runnable {
   private void sweep(Program program) throws InterruptedException {
     long began = System.nanoTime();
     try {
-      purger.sweepFor(program);
+      purger.sweepFor(program, () -> !hasAnotherLeader());
       sweptFor = program;
+    } catch (CancellationException _) {
+      // The new leader sweeps what is left.
     } finally {
       nextSweepNanos = sweptFor == program ? began : 2 * System.nanoTime() - began;
     }
+  }
+
+  /** A change of generation often keeps the leader, so that alone ends no sweep. */
+  private boolean hasAnotherLeader() {
+    return engine.status() instanceof WorkerStatus status
+        && status.ready()
+        && !status.members().getFirst().equals(self);
   }
 
   private void renewLog() throws InterruptedException {

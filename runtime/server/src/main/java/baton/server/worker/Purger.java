@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -130,9 +131,9 @@ final class Purger {
    * dropped waits. The next snapshot records the end, so that no later leader does it again. That
    * must not be one that lacks any of the rewrites, since a restore could go back to it.
    */
-  void sweepFor(Program running) throws InterruptedException {
+  void sweepFor(Program running, BooleanSupplier isLeader) throws InterruptedException {
     if (running.awaitsSweep(reader.head().snapshot().storedKinds().toBitSet())) {
-      droppedValues.removeFromReadable();
+      droppedValues.removeFromReadable(isLeader);
       var _ = snapshotOfNow();
       running.noteSwept();
       var _ = snapshotOfNow();

@@ -3,7 +3,7 @@ package baton.abi.run;
 import baton.abi.JdkNames;
 import baton.abi.values.Context;
 
-/** The read barrier of the classes that have a migration. */
+/** What compiled code calls, so that a migration of fields sees and changes only what it may. */
 public final class Migrations {
   private Migrations() {}
 
@@ -15,6 +15,11 @@ public final class Migrations {
     if (Context.current() instanceof Execution execution && execution.migrating != null) {
       refuseIfUnmigrated(execution, object);
     }
+  }
+
+  /** For what uses a run's hidden fields, which are empty during such a migration. */
+  public static void refuseInside(String what) {
+    Execution.current().refuseIfRemaking(what);
   }
 
   static void refuseIfUnmigrated(Execution execution, Object object) {

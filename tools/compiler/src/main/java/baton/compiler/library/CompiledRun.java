@@ -8,6 +8,7 @@ import baton.Request;
 import baton.RunStatus;
 import baton.Sender;
 import baton.abi.run.Conditions;
+import baton.abi.run.Migrations;
 import baton.abi.run.Refusals;
 import baton.abi.run.TimersAndEffects;
 import java.time.Duration;
@@ -69,6 +70,7 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
   }
 
   public final void start() {
+    Migrations.refuseInside("start()");
     if ($runPhase != NEW) {
       throw new IllegalStateException(toString() + RunStatus.PROBLEM_WITH_START);
     }
@@ -84,6 +86,7 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
   }
 
   public boolean cancel() {
+    Migrations.refuseInside("cancel()");
     if (nameOfWait() == null || $runRefusesCancel) {
       return false;
     }
@@ -131,6 +134,7 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
   }
 
   protected final void refuseCancel() {
+    Migrations.refuseInside("refuseCancel()");
     $runRefusesCancel = true;
   }
 
@@ -310,8 +314,10 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
     }
   }
 
+  /** A run is still at its old wait while its migration moves it. */
   private String nameOfWait() {
-    return $runPhase == WAITING ? $runWait.name() : null;
+    boolean isMoving = $runPhase == RUNNING && $runWait != null && $runWait.isMoved();
+    return $runPhase == WAITING || isMoving ? $runWait.name() : null;
   }
 
   private void runStretch() {
@@ -320,7 +326,7 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
       do {
         $runPhase = RUNNING;
         returned = batonResume();
-      } while (batonMove() && $runWait.hasCondition());
+      } while (batonMove() && ($runWait.hasCondition() || $runIsCancelPending));
     } catch (Cancelled cancelled) {
       end(CANCELLED, timeOfDeletion());
       return;

@@ -15,9 +15,12 @@ import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.KotlinSignatures;
+import baton.compiler.application.KotlinSignatures.Parameter;
 import baton.compiler.application.Locations;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
+import baton.compiler.code.Types;
 import baton.compiler.diagnostics.Diagnostic;
 import baton.compiler.diagnostics.Diagnostics;
 import baton.compiler.diagnostics.Rule;
@@ -29,6 +32,7 @@ import java.util.TreeMap;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LocalVariableNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
@@ -91,6 +95,14 @@ final class Moves {
             }
           });
       WaitLayout next = waits.get(migration.to());
+      next.variablesByName()
+          .forEach(
+              (name, variable) -> {
+                if (migration.getterOf(name, variable.node(), hierarchy) instanceof Method getter) {
+                  MoveTypes.ofSetting(name, variable, next, getter, hierarchy)
+                      .ifPresent(problem -> refuse(migration, problem));
+                }
+              });
       for (String part : migration.partsOfResult(hierarchy)) {
         if (!next.variablesByName().containsKey(part)
             && !(part.equals(RunMigration.DEADLINE) && next.point().kind().hasDeadline())) {
@@ -149,6 +161,7 @@ final class Moves {
       return;
     }
     RunMigration first = fitting.getFirst();
+    MoveTypes.ofTaking(first.method(), old, hierarchy).forEach(problem -> refuse(first, problem));
     for (RunMigration later : migrations) {
       if (later.number() > first.number()
           && List.of(first.from(), first.to()).contains(later.from())) {
@@ -173,10 +186,18 @@ final class Moves {
     MethodNode method = migration.method().node();
     Type result = Type.getReturnType(method.desc);
     code.self();
-    migration
-        .method()
-        .parameters()
-        .forEach(each -> read(old, old.variablesByName().get(each.name)));
+    List<LocalVariableNode> parameters = migration.method().parameters();
+    List<Parameter> inKotlin = KotlinSignatures.parametersOf(migration.method());
+    for (int i = 0; i < parameters.size(); i++) {
+      Variable variable = old.variablesByName().get(parameters.get(i).name);
+      read(old, variable);
+      // Kotlin checks no argument of a private function.
+      if (i < inKotlin.size()
+          && !inKotlin.get(i).isNullable()
+          && Types.isReference(variable.type())) {
+        requireNonNull(parameters.get(i).name);
+      }
+    }
     code.invoke(
         migration.method().is(ACC_PRIVATE) ? INVOKESPECIAL : INVOKEVIRTUAL,
         owner,
@@ -206,19 +227,24 @@ final class Moves {
               } else {
                 get(migration, getter, RunMigration.declarationOf(Map.of(name, variable)));
                 if (variable.isAnswer()) {
-                  code.op(DUP)
-                      .add(
-                          new MethodInsnNode(
-                              INVOKESTATIC,
-                              "java/util/Objects",
-                              "requireNonNull",
-                              "(Ljava/lang/Object;)Ljava/lang/Object;"))
-                      .op(POP);
+                  requireNonNull(name);
                 }
               }
               code.field(PUTFIELD, next.className(), variable.fieldName(), variable.type());
             });
     code.op(ARETURN);
+  }
+
+  private void requireNonNull(String name) {
+    code.op(DUP)
+        .constant(name + " is null")
+        .add(
+            new MethodInsnNode(
+                INVOKESTATIC,
+                "java/util/Objects",
+                "requireNonNull",
+                "(Ljava/lang/Object;Ljava/lang/String;)Ljava/lang/Object;"))
+        .op(POP);
   }
 
   private void read(WaitLayout old, Variable variable) {
@@ -245,6 +271,10 @@ final class Moves {
     if (code.instructions().size() > 0) {
       new RunCalls(hierarchy).override(owner, "batonMovedWait", code);
     }
+  }
+
+  private void refuse(RunMigration migration, MoveTypes.Problem problem) {
+    refuse(migration, migration.method() + " " + problem.what(), problem.fix());
   }
 
   private void refuse(RunMigration migration, String what, String fix) {

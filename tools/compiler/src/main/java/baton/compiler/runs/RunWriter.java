@@ -24,6 +24,7 @@ import baton.compiler.check.reach.DeadCode;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
+import baton.compiler.code.Types;
 import baton.compiler.runs.WaitingMethod.Call;
 import baton.compiler.runs.WaitingMethod.Site;
 import baton.compiler.runs.WaitingMethod.Temporary;
@@ -43,7 +44,6 @@ import java.util.stream.Stream;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LocalVariableNode;
@@ -221,15 +221,16 @@ final class RunWriter {
         || (next instanceof MethodInsnNode check && check.name.startsWith("checkNotNull"))) {
       next = next.getNext();
     }
-    return next instanceof TypeInsnNode cast && cast.getOpcode() == CHECKCAST ? cast.desc : null;
-  }
-
-  private boolean isGeneric(Type type) {
-    Type element = type.getSort() == Type.ARRAY ? type.getElementType() : type;
-    return element.getSort() == Type.OBJECT
-        && hierarchy.find(element.getInternalName()) instanceof ClassNode found
-        && found.signature != null
-        && found.signature.startsWith("<");
+    if (!(next instanceof TypeInsnNode cast && cast.getOpcode() == CHECKCAST)) {
+      return null;
+    }
+    // Kotlin casts every number to Number, and only the next call shows which it expects.
+    return cast.desc.equals("java/lang/Number")
+            && cast.getNext() instanceof MethodInsnNode unboxing
+            && unboxing.owner.equals(cast.desc)
+            && unboxing.name.endsWith("Value")
+        ? Types.boxOf(Type.getReturnType(unboxing.desc)).getInternalName()
+        : cast.desc;
   }
 
   private Code waitAt(Wait wait, List<Level> levels, MethodNode method) {
@@ -244,7 +245,7 @@ final class RunWriter {
             Instructions.lineOf(site.call()),
             variablesOf(wait, levels),
             resultClass,
-            resultClass != null && isGeneric(Type.getObjectType(resultClass)));
+            resultClass != null && MoveTypes.isGeneric(Type.getObjectType(resultClass), hierarchy));
     layouts.add(layout);
     Code code = new Code();
     int argumentIndex = wait.kind() == WaitKind.CONDITION ? -1 : site.pending().size() + 2;

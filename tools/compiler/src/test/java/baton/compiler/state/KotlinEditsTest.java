@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -182,23 +183,52 @@ class KotlinEditsTest {
     assertThat(deploys.read("show", "[\"a\"]")).isEqualTo("4");
   }
 
-  /** In docs/known-issues.md. */
+  /** Kotlin records too little of a variable to show that these fit. The last one does. */
   @Test
-  void knownIssueAMigrationMayMistakeATypeArgument(@TempDir Path folder) throws IOException {
+  void aMigrationOfRunsStatesNoTypeThatCannotBeChecked(@TempDir Path folder) throws IOException {
+    String rows =
+        """
+        var kept = listOf("") ~ (all: List<String>) { kept = all } ~ val all = GRANTS.map { it }; WAIT; «all¦kept» ~ takes all with type arguments
+        var kept = listOf("") ~ (all: List<*>) { kept = all.map { it as String } } ~ val all = GRANTS.map { it }; WAIT; «all¦kept» ~ ClassCastException
+        class V(val all: List<Long>) ~ () = V(listOf(1L shl 40)) ~ «¦val all = GRANTS.map { it };» WAIT; «0¦all.first()» ~ sets all to a value
+        class V(val text: String?) ~ () = V(null) ~ «¦val text = note();» WAIT; «0¦text.length» ~ sets text to a value
+        var kept = "" ~ (text: String) { kept = text } ~ val text = noteIfAny().takeIf { isSignalled }; WAIT; «text¦kept.length» ~ text is null
+         ~ () {} ~ val n: «Long¦Int» = await("go", ask(«Big¦Small»())); n ~ (Answer answer)
+        class V(val answer: Answer<Long>) ~ (answer: Answer<Long>) = V(answer) ~ val n = await("go", ask(«Big¦Small»())); n ~ uses it as Integer
+        class V(val answer: Answer<Int>) ~ (answer: Answer<Int>) = V(answer) ~ val n = await("go", ask(«Big¦Small»())); n ~ uses it as Long
+         ~ () {} ~ val n«¦: Long» = await("go", ask(Big())); n«¦ + 1» ~ accepted
+        """;
+    List<String[]> cases = rows.lines().map(row -> row.split(" ~ ")).toList();
+    String members =
+        """
+        @JvmRecord data class Big(val n: Int = 1) : Effect<Long>
+        @JvmRecord data class Small(val n: Int = 1) : Effect<Int>
+        «¦%s
+        @Migration(2, from = "go", to = "go") private fun adopt%s»
+        """;
     List<Cell> cells =
-        runWith(
-            """
-            «¦data class Notes(val all: List<String>)
-            @Migration(2, from = "go", to = "go") private fun adopt(all: List<String>) = Notes(all)»
-            """,
-            "val all = «GRANTS.map { it + 1 }¦listOf(note())»; await(\"go\") { isSignalled }; all.first()«¦.length»");
-    Deploys deploys = new Deploys(build(cells, "$1", folder.resolve("old")).jarOf("cell0"));
-    deploys.write("open", "[]");
-    byte[] jar = build(cells, "$2", folder.resolve("next")).jarOf("cell0");
+        cases.stream()
+            .flatMap(
+                row ->
+                    runWith(
+                        members.formatted(row[0], row[1]),
+                        row[2].replace("WAIT", "await(\"go\") { isSignalled }"))
+                        .stream())
+            .toList();
+    KotlinBuild old = build(cells, "$1", folder.resolve("old"));
+    KotlinBuild next = build(cells, "$2", folder.resolve("next"));
 
-    List<String> obstacles = deploys.deploy(() -> jar);
-
-    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
+    SoftAssertions softly = new SoftAssertions();
+    for (int i = 0; i < cases.size(); i++) {
+      String cell = "cell" + i;
+      Deploys deploys = new Deploys(old.jarOf(cell));
+      deploys.write("open", "[]");
+      List<String> obstacles = deploys.deploy(() -> next.jarOf(cell));
+      softly
+          .assertThat(obstacles.isEmpty() ? "accepted" : obstacles.toString())
+          .contains(cases.get(i)[3]);
+    }
+    softly.assertAll();
   }
 
   private static List<Cell> runWith(String members, String statements) {

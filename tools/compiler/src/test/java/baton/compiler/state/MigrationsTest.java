@@ -507,6 +507,10 @@ class MigrationsTest {
         """;
     assertThat(refusalOf(source.replace("VALUE", "waitingAt()")))
         .contains("cannot use waitingAt()");
+    for (String call : List.of("cancel()", "start()", "refuseCancel()")) {
+      assertThat(refusalOf(source.replace("VALUE", "null; " + call)))
+          .contains("cannot use " + call);
+    }
     assertMigrates(source.replace("VALUE", "result().orElseThrow()"), "done");
   }
 

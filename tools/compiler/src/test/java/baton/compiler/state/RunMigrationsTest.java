@@ -1,7 +1,6 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -55,7 +54,7 @@ class RunMigrationsTest {
   }
 
   @Test
-  void aMigrationThatComesBackIsOnlyForTheCodeFromBeforeIt() {
+  void aMigrationThatComesBackIsRefusedAndSoNotAppliedTwice() {
     String first = GO + "return \"old\";";
     String refund = "long total;" + MIGRATION + "void adopt() { total += 10; }";
     waitIn(first, "");
@@ -65,10 +64,11 @@ class RunMigrationsTest {
     assertThat(deploy(first, "long total;")).isEmpty();
     deploys.write("begin", "[\"c\"]");
 
-    assertThat(deploy(WITH_A_FIELD, refund)).isEmpty();
+    assertThat(deploy(WITH_A_FIELD, refund)).singleElement().asString().contains("or delete it");
+    assertThat(deploy(WITH_A_FIELD, "long total;")).isEmpty();
 
     assertThat(Stream.of("a", "b", "c").map(this::signalAndLook))
-        .containsExactly("null new10", "null new1", "null new10");
+        .containsExactly("null new10", "null new1", "null old");
   }
 
   @Test
@@ -182,34 +182,34 @@ class RunMigrationsTest {
     assertThat(signalAndLook("a")).isEqualTo("null new50");
   }
 
-  /** In docs/known-issues.md. */
   @Test
-  void knownIssueANumberThatIsUsedAgainMovesNothing() {
+  void aNumberThatIsUsedAgainIsRefused() {
     waitIn(FIRST, "");
     assertThat(deploy(WITH_A_FIELD, ADOPT)).isEmpty();
     assertThat(deploy(WITH_A_FIELD, "long total;")).isEmpty();
+    String body = WITH_A_FIELD.replace("new", "newer");
+    String mend = "long total;" + MIGRATION + "void mend() { total++; }";
 
-    List<String> obstacles =
-        deploy(
-            WITH_A_FIELD.replace("new", "newer"),
-            "long total;" + MIGRATION + "void mend() { total++; }");
+    assertThat(deploy(body, mend)).singleElement().asString().contains("Give it the number 3");
 
-    String outcome = obstacles.isEmpty() ? signalAndLook("a") : "refused";
-    assertThatThrownBy(() -> assertThat(outcome).isIn("refused", "null newer51"))
-        .hasMessageContaining("null new50");
+    assertThat(deploy(body, mend.replace("2", "3"))).isEmpty();
+    assertThat(signalAndLook("a")).isEqualTo("null newer51");
   }
 
-  /** In docs/known-issues.md. */
-  @Test
-  void knownIssueAMigrationCannotCancel() {
-    waitIn(FIRST, "");
+  @ParameterizedTest
+  @ValueSource(strings = {"", "await(\"early\", () -> signals > 0);"})
+  void aMigrationMayCancelARunThatWaitsOrArrives(String before) {
+    waitIn(before + FIRST, "");
 
-    List<String> obstacles =
-        deploy(GO + "return \"new\";", MIGRATION + "void adopt(long cents) { cancel(); }");
+    assertThat(
+            deploy(
+                "try { sleep(\"go\", Duration.ofDays(9)); } catch (Cancelled e) { return note; } return \"new\";",
+                "String note; record Until(Instant deadline) {}"
+                    + MIGRATION
+                    + "Until adopt(long cents) { note = waitingAt() + cancel(); return new Until(Instant.parse(\"2100-01-01T00:00:00Z\")); }"))
+        .isEmpty();
 
-    String outcome = obstacles.isEmpty() ? signalAndLook("a") : "refused";
-    assertThatThrownBy(() -> assertThat(outcome).isIn("refused", "null null"))
-        .hasMessageContaining("null new");
+    assertThat(signalAndLook("a")).isEqualTo("null gotrue");
   }
 
   @Test
