@@ -387,7 +387,8 @@ public final class Scheduler {
     served = serve;
     int version = context.channel().roster().version();
     ActorContext own =
-        contextFrom(serve).withQueuesHeavyAtOrigins(version >= ClusterVersion.V0_3_1);
+        contextFrom(serve)
+            .withMessages(version >= ClusterVersion.V0_3_1, version >= ClusterVersion.V0_4_0);
     own = own.withPeers(peersIn(serve, own.topology())).withSuspectTypes(suspectTypes);
     actors =
         new MemberActors(

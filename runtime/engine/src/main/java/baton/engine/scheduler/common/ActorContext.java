@@ -18,6 +18,7 @@ import java.util.Set;
  * @param first the position, the earliest time, the seed and the limits of the generation
  * @param fingerprintKey the secret key of the hash in request records
  * @param queuesHeavyAtOrigins false while the cluster version lacks the messages for that
+ * @param forwardsLuggage likewise
  * @param suspectTypes the classes of which an entity has passed every check and yet failed to
  *     encode. Only hosts write those, and encode each after each request, in time to abort that
  */
@@ -31,6 +32,7 @@ public record ActorContext(
     long fingerprintKey,
     PeerMemory peers,
     boolean queuesHeavyAtOrigins,
+    boolean forwardsLuggage,
     Set<String> suspectTypes) {
   /** In place of a time to wake, for an actor that only waits for messages. */
   public static final long NEVER = Long.MAX_VALUE;
@@ -67,6 +69,7 @@ public record ActorContext(
         fingerprintKey,
         PeerMemory.EQUAL,
         /* queuesHeavyAtOrigins= */ true,
+        /* forwardsLuggage= */ true,
         Set.of());
   }
 
@@ -81,10 +84,11 @@ public record ActorContext(
         fingerprintKey,
         others,
         queuesHeavyAtOrigins,
+        forwardsLuggage,
         suspectTypes);
   }
 
-  public ActorContext withQueuesHeavyAtOrigins(boolean queues) {
+  public ActorContext withMessages(boolean queues, boolean forwards) {
     return new ActorContext(
         program,
         types,
@@ -95,6 +99,7 @@ public record ActorContext(
         fingerprintKey,
         peers,
         queues,
+        forwards,
         suspectTypes);
   }
 
@@ -109,6 +114,7 @@ public record ActorContext(
         fingerprintKey,
         peers,
         queuesHeavyAtOrigins,
+        forwardsLuggage,
         names);
   }
 

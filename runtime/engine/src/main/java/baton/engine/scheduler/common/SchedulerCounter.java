@@ -56,6 +56,7 @@ public enum SchedulerCounter {
   REROUTED_JOINS,
   /** Travellers that went to their hosts without coming back to their origins. */
   DIRECT_JOINS,
+  WITHHELD_LUGGAGE,
   GRANTS,
   /** Asks that were answered with another host, or with the object's size. */
   REFUSED_ASKS,

@@ -16,7 +16,6 @@ import java.util.Map;
  * @param shareMillis a read waits this long at most for an identical one to end
  * @param maxHops a traveller stops after this many visits, until its workflow is known
  * @param maxLuggageBytes or once it carries this much
- * @param maxDetours a traveller that has stopped picks up this many objects on its way to its host
  * @param maxTrials how often a scout runs a request to find its keys
  * @param uselessGuesses scouts stop guessing the keys of a class after half this many in vain
  * @param patternSamples where keys are predicted, at most one request in this many is scouted
@@ -59,7 +58,6 @@ public record SchedulerTuning(
     @Range(min = 1) int shareMillis,
     @Range(min = 1) int maxHops,
     @Range(min = 0) int maxLuggageBytes,
-    @Range(min = 0) int maxDetours,
     @Range(min = 0) int maxTrials,
     @Range(min = 1) int uselessGuesses,
     @Range(min = 1) int patternSamples,
@@ -98,7 +96,6 @@ public record SchedulerTuning(
           /* shareMillis= */ 50,
           /* maxHops= */ 64,
           /* maxLuggageBytes= */ 128 << 10,
-          /* maxDetours= */ 3,
           /* maxTrials= */ 4,
           /* uselessGuesses= */ 128,
           /* patternSamples= */ 64,

@@ -15,10 +15,12 @@ public final class HostDecoder {
 
   private final KeyTypes types;
   private final ActorCodec codec;
+  private final JoinAssembler assembler;
 
   public HostDecoder(ActorContext context) {
     types = context.types();
     codec = new ActorCodec(types);
+    assembler = new JoinAssembler(codec);
   }
 
   /** The host must get the results in the order that the envelopes came. */
@@ -26,11 +28,12 @@ public final class HostDecoder {
     BatchHost.Input input = new BatchHost.Input(new ArrayList<>(), new ArrayList<>());
     for (Envelope envelope : envelopes) {
       for (ByteReader in = envelope.bytes().reader(); in.hasMore(); ) {
-        ActorMessage message = codec.read(in);
-        if (message instanceof ActorMessage.Join join) {
-          input.parcels().add(new Parcel(join, RequestRules.firstKeyOf(join.submission(), types)));
-        } else {
-          input.messages().add(message);
+        switch (codec.read(in)) {
+          case ActorMessage.Forwarded part -> addIfWhole(assembler.add(part), input);
+          case ActorMessage.Announced part -> addIfWhole(assembler.add(part), input);
+          case ActorMessage.Withheld part -> addIfWhole(assembler.add(part), input);
+          case ActorMessage.Join join -> addIfWhole(join, input);
+          case ActorMessage other -> input.messages().add(other);
         }
       }
     }
@@ -39,5 +42,11 @@ public final class HostDecoder {
 
   public BatchHost.Input decode(Envelope envelope) {
     return decode(List.of(envelope));
+  }
+
+  private void addIfWhole(ActorMessage.Join join, BatchHost.Input input) {
+    if (join != null) {
+      input.parcels().add(new Parcel(join, RequestRules.firstKeyOf(join.submission(), types)));
+    }
   }
 }

@@ -21,7 +21,6 @@ import baton.engine.scheduler.common.Stamps;
 import baton.engine.scheduler.wire.ActorCodec;
 import baton.engine.scheduler.wire.ActorMessage;
 import baton.engine.scheduler.wire.ActorOutbox;
-import baton.engine.scheduler.wire.Itinerary;
 import baton.engine.scheduler.wire.Loan;
 import baton.engine.scheduler.wire.Need;
 import baton.engine.scheduler.wire.Ticket;
@@ -207,7 +206,7 @@ public final class RequestOrigin {
       if (request.isPredicted()) {
         unplanned.add(request);
       } else {
-        depart(request, Ticket.NO_POSITION, timeMillis, IdRules.NONE, null);
+        depart(request, Ticket.NO_POSITION, timeMillis, IdRules.NONE);
       }
       if (unplanned.size() == PLANNED_AT_ONCE) {
         departUnplanned();
@@ -219,7 +218,12 @@ public final class RequestOrigin {
     scout.setClocks(nowNanos, timeMillis);
     scout.nameAll(unplanned);
     for (OpenRequest request : unplanned) {
-      depart(request, Ticket.NO_POSITION, timeMillis, IdRules.NONE, scout.planAhead(request));
+      if (scout.sendStraight(request)) {
+        noteDeparture(request);
+      } else {
+        scout.takeAhead(request);
+        depart(request, Ticket.NO_POSITION, timeMillis, IdRules.NONE);
+      }
     }
     unplanned.clear();
   }
@@ -393,34 +397,31 @@ public final class RequestOrigin {
     long position = given.firstPosition();
     for (OpenRequest request : standing.members) {
       request.batch = standing;
-      depart(request, position++, given.timeMillis(), given.idRules(), null);
+      depart(request, position++, given.timeMillis(), given.idRules());
     }
   }
 
-  private void depart(
-      OpenRequest request, long position, long batchMillis, IdRules idRules, Itinerary itinerary) {
-    counters.increment(SchedulerCounter.DEPARTURES);
-    request.departedNanos = Math.max(nowNanos, request.admittedNanos);
+  private void depart(OpenRequest request, long position, long batchMillis, IdRules idRules) {
+    noteDeparture(request);
     request.maxHops =
         request.score == null ? context.tuning().maxHops() : request.score.length.maxHops();
     Submission submission = request.submission();
-    Need first = RequestRules.firstKeyOf(submission, context.types());
+    outbox.send(
+        request.firstShard,
+        new ActorMessage.Start(
+            Ticket.first(request.age, position, batchMillis, submission.isRead(), request.maxHops),
+            submission,
+            RequestRules.mayRun(submission, idRules)));
+  }
+
+  private void noteDeparture(OpenRequest request) {
+    counters.increment(SchedulerCounter.DEPARTURES);
+    request.departedNanos = Math.max(nowNanos, request.admittedNanos);
+    Need first = RequestRules.firstKeyOf(request.submission(), context.types());
     request.firstShard = first == null ? outbox.self() : context.topology().ownerOf(first.key());
     if (request.firstShard != outbox.self()) {
       stalls.setOutAt(request.firstShard, request.departedNanos);
     }
-    outbox.send(
-        request.firstShard,
-        new ActorMessage.Start(
-            Ticket.first(
-                request.age,
-                position,
-                batchMillis,
-                submission.isRead(),
-                request.maxHops,
-                itinerary),
-            submission,
-            RequestRules.mayRun(submission, idRules)));
   }
 
   private void noteArrival(OpenRequest request, boolean isWorthAPosition) {

@@ -13,10 +13,8 @@ import baton.engine.scheduler.common.RequestRules;
 import baton.engine.scheduler.common.SchedulerCounter;
 import baton.engine.scheduler.common.SchedulerCounters;
 import baton.engine.scheduler.common.SlotList;
-import baton.engine.scheduler.wire.ActorCodec;
 import baton.engine.scheduler.wire.ActorMessage;
 import baton.engine.scheduler.wire.ActorOutbox;
-import baton.engine.scheduler.wire.Itinerary;
 import baton.engine.scheduler.wire.KeyTypes;
 import baton.engine.scheduler.wire.Loan;
 import baton.engine.scheduler.wire.Need;
@@ -24,8 +22,6 @@ import baton.engine.scheduler.wire.Topology;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.Outcome;
-import baton.steps.bytes.ByteSlice;
-import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -47,7 +43,6 @@ final class Scout {
   private final GuessPolicy guesses;
   private final RetrialPolicy retrials = new RetrialPolicy();
   private final Trial trial = new Trial();
-  private final ByteWriter scratch = new ByteWriter();
 
   /**
    * How many more keys of wide requests it may find before some of them have run. All origins
@@ -139,7 +134,9 @@ final class Scout {
     joinUnlessAwaiting(request);
   }
 
-  /** Call it before {@link #planAhead}, with a group, so that the misses on their hints overlap. */
+  /**
+   * Call it before {@link #sendStraight}, with a group, so that the misses on their hints overlap.
+   */
   void nameAll(List<OpenRequest> predicted) {
     for (OpenRequest request : predicted) {
       namePredicted(request);
@@ -153,21 +150,38 @@ final class Scout {
   }
 
   /**
-   * A predicted request sets out with no position, so it will run on a host. This returns its
-   * itinerary, which must be sent before the next call. Or else it returns null, and takes
-   * meanwhile the objects that the traveller is not expected to reach.
+   * Sends a predicted request to its host, and has its cold objects sent there too. Returns false,
+   * having sent neither, if no key is known to be busy or a hint is long out of date.
    */
-  Itinerary planAhead(OpenRequest request) {
-    if (itineraryOf(request) instanceof Itinerary itinerary) {
-      return itinerary;
+  boolean sendStraight(OpenRequest request) {
+    List<ScoutedKey> keys = request.keys.inOrder();
+    ScoutedKey anchor = rememberAll(keys) ? HostChoice.anchorOf(keys) : null;
+    if (anchor == null || !context.forwardsLuggage()) {
+      return false;
     }
+    counters.increment(SchedulerCounter.DIRECT_JOINS);
+    int host = chooseHost(request, anchor);
+    int coldCount = 0;
+    for (ScoutedKey key : keys) {
+      if (key.hint == null) {
+        coldCount++;
+        outbox.sendToOwner(
+            key.key, new ActorMessage.Forward(request.age, host, key.type, key.key, key.writes));
+      }
+    }
+    outbox.send(
+        host, new ActorMessage.Announced(coldCount, joinOf(request, anchor, host, List.of())));
+    return true;
+  }
+
+  /** A predicted request travels. This takes meanwhile what it is not expected to reach. */
+  void takeAhead(OpenRequest request) {
     request.awaitedCount++; // The traveller.
     for (ScoutedKey key : request.keys.inOrder()) {
       if (!key.isOnTheJourney) {
         obtainPredicted(request, key);
       }
     }
-    return null;
   }
 
   void lent(OpenRequest request, Loan loan) {
@@ -225,34 +239,18 @@ final class Scout {
     keysLeft += request.countedKeyCount;
   }
 
-  /**
-   * Returns null if no key is known to be busy, a hint is long out of date, or the way is too long.
-   */
-  private Itinerary itineraryOf(OpenRequest request) {
-    List<ScoutedKey> keys = request.keys.inOrder();
-    List<Need> errands = new ArrayList<>(keys.size());
-    int detourCount = 0;
+  /** Gives the busy keys their hints. Returns false if one is long out of date. */
+  private boolean rememberAll(List<ScoutedKey> keys) {
     for (ScoutedKey key : keys) {
       BusyHints.Hint hint = key.isPresumedCold ? null : hints.find(key.type, key.key);
       if (hint != null && !hint.isBeingRenewed && hints.hasJustExpired(hint, nowNanos)) {
         renew(hint);
       }
-      if (context.types().isRecord(key.type) || remember(key, hint)) {
-        continue;
-      } else if (hint != null) {
-        return null;
+      if (hint != null && !remember(key, hint)) {
+        return false;
       }
-      errands.add(new Need(key.type, key.key, key.writes));
-      detourCount += key.isOnTheJourney ? 0 : 1;
     }
-    ScoutedKey anchor = HostChoice.anchorOf(keys);
-    if (anchor == null || detourCount > context.tuning().maxDetours()) {
-      return null;
-    }
-    int host = chooseHost(request, anchor);
-    ActorMessage.Join join = joinOf(request, anchor, host, List.of());
-    ByteSlice bytes = ByteSlice.of(ActorCodec.writeUpToLuggage(scratch.clear(), join));
-    return new Itinerary(errands, anchor.key.hashCode(), host, bytes);
+    return true;
   }
 
   private void renew(BusyHints.Hint hint) {

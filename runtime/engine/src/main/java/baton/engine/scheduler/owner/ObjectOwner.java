@@ -9,15 +9,19 @@ import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.SchedulerCounter;
 import baton.engine.scheduler.common.SchedulerCounters;
 import baton.engine.scheduler.common.SchedulerTuning;
+import baton.engine.scheduler.wire.ActorCodec;
 import baton.engine.scheduler.wire.ActorMessage;
 import baton.engine.scheduler.wire.ActorOutbox;
 import baton.engine.scheduler.wire.Demand;
 import baton.engine.scheduler.wire.KeyTypes;
 import baton.engine.scheduler.wire.Loan;
+import baton.engine.scheduler.wire.Need;
 import baton.engine.scheduler.wire.Topology;
 import baton.engine.scheduler.wire.WrittenVersion;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
+import baton.steps.bytes.ByteSlice;
+import baton.steps.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +58,7 @@ public final class ObjectOwner {
   private final OwnerInbox inbox;
   private final LentBytes lentBytes;
   private final long maxNeededStaleBytes;
+  private final ByteWriter scratch = new ByteWriter();
 
   // The barriers of the snapshot under way, and those that slow hosts have sent for the next.
   private int dueBarrierCount = UNKNOWN;
@@ -94,6 +99,7 @@ public final class ObjectOwner {
     switch (message) {
       case ActorMessage.Returned returned -> returned(from, returned);
       case ActorMessage.Take take -> take(take, named);
+      case ActorMessage.Forward forward -> forward(forward, named);
       case ActorMessage.Renew renew -> renew(renew, named);
       case ActorMessage.Ask ask -> ask(from, ask, named);
       case ActorMessage.Hurry() -> outbox.hurry(from);
@@ -212,12 +218,33 @@ public final class ObjectOwner {
   private void take(ActorMessage.Take take, Home home) {
     countUses(home, take.uses(), take.writes());
     ActorMessage answer =
-        home.isFree()
-                && isPortable(home, false)
-                && (take.writes() > 0 || heat.usesOf(home) <= 1 || !isReferenceData(home))
+        mayBeLuggage(home, take.writes() > 0)
             ? new ActorMessage.Lent(take.age(), lendAsLuggage(home, take.age(), false))
             : busy(home, take.age(), take.needsStale());
     outbox.sendToOrigin(take.age(), answer);
+  }
+
+  /** The origin is told only what it may remember, since it no longer decides where to go. */
+  private void forward(ActorMessage.Forward forward, Home home) {
+    long age = forward.age();
+    countUses(home, 1, forward.writes() ? 1 : 0);
+    if (mayBeLuggage(home, forward.writes())) {
+      ActorCodec.addLuggage(scratch.clear(), lendAsLuggage(home, age, false));
+      outbox.send(forward.host(), new ActorMessage.Forwarded(age, ByteSlice.of(scratch)));
+      return;
+    }
+    counters.increment(SchedulerCounter.WITHHELD_LUGGAGE);
+    Need need = new Need(home.type, home.key, forward.writes());
+    outbox.send(forward.host(), new ActorMessage.Withheld(age, need));
+    if (isBusy(home)) {
+      outbox.sendToOrigin(age, busy(home, ActorMessage.Busy.UNASKED, false));
+    }
+  }
+
+  private boolean mayBeLuggage(Home home, boolean writes) {
+    return home.isFree()
+        && isPortable(home, false)
+        && (writes || heat.usesOf(home) <= 1 || !isReferenceData(home));
   }
 
   private void renew(ActorMessage.Renew renew, Home home) {

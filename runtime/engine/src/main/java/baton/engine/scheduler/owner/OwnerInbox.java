@@ -7,7 +7,6 @@ import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.RequestRules;
 import baton.engine.scheduler.wire.ActorMessage;
 import baton.engine.scheduler.wire.Envelope;
-import baton.engine.scheduler.wire.Itinerary;
 import baton.engine.scheduler.wire.Need;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -22,15 +21,12 @@ import java.util.function.Consumer;
  */
 public final class OwnerInbox {
 
-  /** A message, its sender, and the homes that it needs. */
+  /** A message, its sender, and the home that it needs. */
   public static final class Mail {
     final int sender;
 
     /** The home of the key that it names, or null. */
     Home named;
-
-    /** The first of a traveller's errands that this shard owns, or null. */
-    LocalErrand errands;
 
     private final ActorMessage message;
 
@@ -41,20 +37,6 @@ public final class OwnerInbox {
 
     public ActorMessage message() {
       return message;
-    }
-  }
-
-  /** One link in a message's list of errands. */
-  static final class LocalErrand {
-    final boolean writes;
-    final LocalErrand next;
-    Home home;
-    boolean isOnDisk;
-
-    private LocalErrand(Home home, boolean writes, LocalErrand next) {
-      this.home = home;
-      this.writes = writes;
-      this.next = next;
     }
   }
 
@@ -100,16 +82,10 @@ public final class OwnerInbox {
         if (RequestRules.firstKeyOf(start.submission(), context.types()) instanceof Need first) {
           mail.named = want(first.type(), first.key());
         }
-        addLocalErrands(mail, start.ticket().itinerary());
       }
-      case ActorMessage.Visit visit -> {
-        mail.named = visit.key() == null ? null : want(visit.type(), visit.key());
-        addLocalErrands(mail, visit.ticket().itinerary());
-      }
-      case ActorMessage.Errand errand -> {
-        mail.named = want(errand.first().type(), errand.first().key());
-        addLocalErrands(mail, errand.ticket().itinerary());
-      }
+      case ActorMessage.Visit visit ->
+          mail.named = visit.key() == null ? null : want(visit.type(), visit.key());
+      case ActorMessage.Forward forward -> mail.named = want(forward.type(), forward.key());
       case ActorMessage.Take take -> mail.named = want(take.type(), take.key());
       case ActorMessage.Renew renew -> mail.named = want(renew.type(), renew.key());
       case ActorMessage.Ask ask -> mail.named = want(ask.type(), ask.key());
@@ -151,41 +127,16 @@ public final class OwnerInbox {
     groupBytes = 0;
   }
 
-  /** Finds or adds its homes. Returns false if it may wait for the disk, and has to. */
+  /** Finds or adds its home. Returns false if it may wait for the disk, and has to. */
   private boolean open(Mail mail, boolean mayWait) {
-    Home name = mail.named;
-    if (name != null) {
-      mail.named = homes.open(name);
+    if (mail.named != null) {
+      mail.named = homes.open(mail.named);
       if (mayWait && homes.isOnDisk(mail.named)) {
         return false;
       }
       homes.expect(mail.named);
     }
-    for (LocalErrand errand = mail.errands; errand != null; errand = errand.next) {
-      if (errand.home == name) {
-        errand.home = mail.named;
-      } else {
-        errand.home = homes.open(errand.home);
-        errand.isOnDisk = homes.isOnDisk(errand.home);
-        if (!errand.isOnDisk) {
-          homes.expect(errand.home);
-        }
-      }
-    }
     return true;
-  }
-
-  /** An entity that is named after the request's ID has the owner of that ID's record. */
-  private void addLocalErrands(Mail mail, Itinerary itinerary) {
-    for (int i = itinerary == null ? -1 : itinerary.errands().size() - 1; i >= 0; i--) {
-      Need errand = itinerary.errands().get(i);
-      if (mail.named != null && mail.named.hasName(errand.type(), errand.key())) {
-        mail.errands = new LocalErrand(mail.named, errand.writes(), mail.errands);
-      } else if (context.topology().ownerOf(errand.key()) == self) {
-        mail.errands =
-            new LocalErrand(want(errand.type(), errand.key()), errand.writes(), mail.errands);
-      }
-    }
   }
 
   private Home want(EntityType type, String key) {

@@ -18,7 +18,6 @@ import baton.engine.scheduler.common.Stamps;
 import baton.engine.scheduler.wire.ActorCodec;
 import baton.engine.scheduler.wire.ActorMessage;
 import baton.engine.scheduler.wire.ActorOutbox;
-import baton.engine.scheduler.wire.Itinerary;
 import baton.engine.scheduler.wire.Ticket;
 import baton.engine.scheduler.wire.WrittenVersion;
 import baton.steps.Facts;
@@ -36,8 +35,7 @@ import java.util.function.BiPredicate;
  *
  * <p>One with a position reads an object by raising its stamp (a peek), and takes only what it has
  * written. One without a position takes all that it enters, as luggage for its real run on a host.
- * Either stops at a busy object. One with an {@link Itinerary} then goes on to its host, by way of
- * its errands.
+ * Either stops at a busy object.
  *
  * <p>A cold object may be lent, or have stamps that are later than the position. The traveller then
  * <em>guesses</em>: it goes on with the owner's last value, only to find its other keys. It guesses
@@ -72,12 +70,6 @@ public final class Visits {
   /** The home that the message names, or null. */
   private Home target;
 
-  /** The first of the errands whose homes are here, or null. */
-  private OwnerInbox.LocalErrand localErrands;
-
-  /** What is left of the ticket's, or null. */
-  private Itinerary itinerary;
-
   private boolean isStopped;
   private boolean isGuessing;
 
@@ -101,12 +93,10 @@ public final class Visits {
   /** Takes a message, and the {@link OwnerInbox.Mail} that it came in. */
   public void receive(ActorMessage.ToVisits message, OwnerInbox.Mail mail) {
     target = mail.named;
-    localErrands = mail.errands;
     switch (message) {
       case ActorMessage.Start start -> start(start);
       case ActorMessage.Visit visit -> resume(visit);
       case ActorMessage.Errand(Ticket stopped) -> {
-        require(target != null, "an errand is run where it arrives");
         begin(stopped);
         isStopped = true;
         follow(null);
@@ -132,7 +122,6 @@ public final class Visits {
     if (target != null) {
       runs &= target.storedOrNull() == ValueSlot.ABSENT;
       isStopped = !(runs ? claim(target) : admit(target));
-      itinerary = isStopped ? null : itinerary;
     }
     isStopped |= runs && executors.isFull();
     Submission submission = start.submission();
@@ -155,8 +144,6 @@ public final class Visits {
 
   private void begin(Ticket arrived) {
     ticket = arrived;
-    itinerary = ticket.itinerary();
-    require(itinerary == null || !ticket.hasPosition(), "only its origin gives up a position");
     isStopped = false;
     isGuessing = ticket.isGuessing();
     ticket.luggage().appendTo(luggage.clear());
@@ -179,8 +166,7 @@ public final class Visits {
       isStopped |= executor().usage().exceededLimit() && scope.isUnderBudget();
       isStopped |= executor().needsOneStack(outcome) || outcome instanceof Outcome.Stranded;
     }
-    runLocalErrands();
-    Ticket next = ticket.afterHop(isGuessing, keepOrDropStay(), ByteSlice.of(luggage), itinerary);
+    Ticket next = ticket.afterHop(isGuessing, keepOrDropStay(), ByteSlice.of(luggage));
     boolean goesOn = outcome instanceof Outcome.Call || outcome instanceof Outcome.Return;
     isStopped |=
         luggageBytes() > context.tuning().maxLuggageBytes() || (goesOn && next.hopsLeft() <= 0);
@@ -188,9 +174,7 @@ public final class Visits {
     // The reply of a run that cannot stand is of no use.
     Outcome sent = isStopped || !(goesOn || next.mayStand()) ? null : outcome;
     isStopped |= sent != null && !owner.takesRoomForMessage(bytesOf(sent), ticket.position());
-    if (isStopped && itinerary != null) {
-      followItinerary(next);
-    } else if (isStopped || !goesOn) {
+    if (isStopped || !goesOn) {
       outbox.sendToOrigin(
           ticket.age(), new ActorMessage.Arrived(next, !isStopped, isStopped ? null : sent));
     } else if (outcome instanceof Outcome.Call(EntityType type, String key, byte[] message)) {
@@ -201,16 +185,7 @@ public final class Visits {
       countSent(message);
     }
     stay = null;
-    ticket = null; // It is a view of its whole envelope, and so is the itinerary.
-    itinerary = null;
-  }
-
-  private boolean seemsBusy(EntityType type, String key) {
-    if (itinerary != null && itinerary.hasErrand(type, key)) {
-      return false;
-    }
-    return (itinerary != null && itinerary.anchorHash() == key.hashCode())
-        || isKnownBusy.test(type, key);
+    ticket = null; // It is a view of its whole envelope.
   }
 
   private static int bytesOf(Outcome outcome) {
@@ -223,8 +198,7 @@ public final class Visits {
 
   /** Otherwise the bytes that a long journey sends would grow with the square of its length. */
   private Ticket lightened(Ticket next) {
-    if (itinerary != null
-        || luggage.size() <= context.tuning().maxLuggageBytes() / DEPOSITS_IN_THE_MOST_LUGGAGE) {
+    if (luggage.size() <= context.tuning().maxLuggageBytes() / DEPOSITS_IN_THE_MOST_LUGGAGE) {
       return next;
     }
     counters.increment(SchedulerCounter.DEPOSITS);
@@ -240,32 +214,6 @@ public final class Visits {
 
   private boolean isWide() {
     return luggageBytes() > WIDE_LUGGAGE_BYTES;
-  }
-
-  /** One that is on the disk is left for a message of its own, which can wait. */
-  private void runLocalErrands() {
-    for (var errand = localErrands; errand != null && itinerary != null; errand = errand.next) {
-      if (errand.isOnDisk || errand.home.isLuggageOf(ticket.age())) {
-        continue;
-      } else if (luggageBytes() > context.tuning().maxLuggageBytes() || !admit(errand.home)) {
-        itinerary = null;
-      } else if (errand.writes) {
-        owner.countUses(errand.home, 0, 1);
-      }
-    }
-  }
-
-  private void followItinerary(Ticket next) {
-    if (itinerary.errands().isEmpty()) {
-      counters.increment(SchedulerCounter.DIRECT_JOINS);
-      for (int shard : next.stays()) {
-        outbox.send(shard, new ActorMessage.Leave(next.age()));
-      }
-      outbox.sendToHost(next);
-    } else {
-      ActorMessage.Errand errand = new ActorMessage.Errand(next);
-      outbox.sendToOwner(errand.first().key(), errand);
-    }
   }
 
   private void countSent(byte[] continuation) {
@@ -355,7 +303,7 @@ public final class Visits {
   private boolean guess(Home home) {
     // Unless this is a rare conflict, a host that has one object mostly has the next ones too.
     boolean isBetterAtAHost = home.holder >= 0 && (isGuessing || !ticket.hasPosition());
-    if (itinerary != null || isBetterAtAHost || !owner.isPortable(home, isWide())) {
+    if (isBetterAtAHost || !owner.isPortable(home, isWide())) {
       return false;
     }
     counters.increment(SchedulerCounter.GUESSED_PEEKS);
@@ -374,11 +322,6 @@ public final class Visits {
     }
     owner.countUses(home, ticket.hasPosition() ? 0 : 1, ticket.hasPosition() ? 1 : 0);
     ActorCodec.addLuggage(luggage, owner.lendAsLuggage(home, ticket.age(), isWide()));
-    if (itinerary != null
-        && !context.types().isRecord(home.type)
-        && !itinerary.removeErrand(home)) {
-      itinerary = null;
-    }
     return true;
   }
 
@@ -470,7 +413,7 @@ public final class Visits {
     /** Otherwise every request for a hot object would come to its one owner, only to stop there. */
     @Override
     public boolean sendsCallTo(EntityType type, String key) {
-      isStopped = isStopped || seemsBusy(type, key);
+      isStopped = isStopped || isKnownBusy.test(type, key);
       return !isStopped;
     }
 

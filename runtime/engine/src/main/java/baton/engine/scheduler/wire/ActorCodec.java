@@ -61,6 +61,10 @@ public final class ActorCodec {
   private static final int REFERRED = 34;
   private static final int WITHDRAW = 35;
   private static final int WITHDRAWN = 36;
+  private static final int FORWARD = 37;
+  private static final int ANNOUNCED = 38;
+  private static final int FORWARDED = 39;
+  private static final int WITHHELD = 40;
 
   private static final List<Demand> DEMANDS = List.of(Demand.values());
 
@@ -200,11 +204,20 @@ public final class ActorCodec {
         out.writeSigned(m.usefulClasses()).writeUnsigned(m.host()).writeUnsigned(m.moves());
         writeOptional(out, m.hostWait(), HostWait::write);
       }
-      case ActorMessage.Join m -> {
-        ByteWriter luggage = new ByteWriter();
-        m.luggage().forEach(loan -> addLuggage(luggage, loan));
-        ByteSlice.of(luggage).writeTo(writeUpToLuggage(out, m));
-      }
+      case ActorMessage.Join m -> writeJoin(out.writeByte(JOIN), m);
+      case ActorMessage.Announced m ->
+          writeJoin(out.writeByte(ANNOUNCED).writeUnsigned(m.partCount()), m.join());
+      case ActorMessage.Forward m ->
+          out.writeByte(FORWARD)
+              .writeUnsigned(m.age())
+              .writeUnsigned(m.host())
+              .writeUnsigned(m.type().number())
+              .writeString(m.key())
+              .writeBoolean(m.writes());
+      case ActorMessage.Forwarded m ->
+          m.loan().writeTo(out.writeByte(FORWARDED).writeUnsigned(m.age()));
+      case ActorMessage.Withheld m ->
+          writeNeed(out.writeByte(WITHHELD).writeUnsigned(m.age()), m.need());
       case ActorMessage.Granted m -> {
         out.writeByte(GRANTED);
         writeLoan(out, m.loan());
@@ -279,18 +292,22 @@ public final class ActorCodec {
     writeLoan(luggage, loan);
   }
 
-  /** For an {@link Itinerary}. */
-  public static ByteWriter writeUpToLuggage(ByteWriter out, ActorMessage.Join join) {
-    writeSubmission(out.writeByte(JOIN).writeUnsigned(join.age()), join.submission());
-    out.writeLong(join.fingerprint()).writeBoolean(join.isRouted()).writeUnsigned(join.moves());
-    writeList(out, join.needs(), ActorCodec::writeNeed);
-    return out;
+  /** The bytes are loans that {@link #addLuggage} wrote. */
+  public List<Loan> packedLuggage(byte[] bytes) {
+    return new PackedLoans(this, bytes);
   }
 
-  /** Completes the join of the ticket's itinerary with its luggage. */
-  static void writeJoinOf(ByteWriter out, Ticket ticket) {
-    ticket.itinerary().join().appendTo(out);
-    ticket.luggage().writeTo(out);
+  private static void writeJoin(ByteWriter out, ActorMessage.Join join) {
+    writeSubmission(out.writeUnsigned(join.age()), join.submission());
+    out.writeLong(join.fingerprint()).writeBoolean(join.isRouted()).writeUnsigned(join.moves());
+    writeList(out, join.needs(), ActorCodec::writeNeed);
+    if (join.luggage().isEmpty()) {
+      ByteSlice.EMPTY.writeTo(out);
+    } else {
+      ByteWriter luggage = new ByteWriter();
+      join.luggage().forEach(loan -> addLuggage(luggage, loan));
+      ByteSlice.of(luggage).writeTo(out);
+    }
   }
 
   private static void writeLoan(ByteWriter out, Loan loan) {
@@ -386,6 +403,12 @@ public final class ActorCodec {
               readInt(in),
               in.readBoolean() ? HostWait.readFrom(in) : null);
       case JOIN -> readJoin(in);
+      case ANNOUNCED -> new ActorMessage.Announced(readInt(in), readJoin(in));
+      case FORWARD ->
+          new ActorMessage.Forward(
+              in.readUnsigned(), readInt(in), readType(in), in.readString(), in.readBoolean());
+      case FORWARDED -> new ActorMessage.Forwarded(in.readUnsigned(), ByteSlice.readFrom(in));
+      case WITHHELD -> new ActorMessage.Withheld(in.readUnsigned(), readNeed(in));
       case GRANTED ->
           new ActorMessage.Granted(readLoan(in), in.readBoolean(), in.readBoolean(), readInt(in));
       case RECALL -> new ActorMessage.Recall(in.readUnsigned(), readType(in), in.readString());
@@ -426,7 +449,7 @@ public final class ActorCodec {
     boolean isRouted = in.readBoolean();
     int moves = readInt(in);
     List<Need> needs = readList(in, this::readNeed);
-    List<Loan> luggage = new PackedLoans(this, in.readBytes());
+    List<Loan> luggage = in.skipIf(0) ? List.of() : packedLuggage(in.readBytes());
     return new ActorMessage.Join(age, submission, fingerprint, isRouted, moves, luggage, needs);
   }
 

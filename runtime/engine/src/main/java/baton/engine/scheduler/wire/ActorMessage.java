@@ -7,6 +7,7 @@ import baton.engine.batch.SubmissionReply;
 import baton.engine.waits.HostWait;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
+import baton.steps.bytes.ByteSlice;
 import java.util.List;
 
 /**
@@ -30,12 +31,8 @@ public sealed interface ActorMessage {
   record Visit(Ticket ticket, EntityType type, String key, byte[] continuation)
       implements ToVisits {}
 
-  /** A traveller has stopped, and comes for the first errand of its {@link Itinerary}. */
-  record Errand(Ticket ticket) implements ToVisits {
-    public Need first() {
-      return ticket.itinerary().errands().getFirst();
-    }
-  }
+  /** A traveller with an {@link Itinerary} has stopped at a worker of 0.3.1. */
+  record Errand(Ticket ticket) implements ToVisits {}
 
   /** The traveller stands, so what it took here is free again. An abort keeps no writes. */
   record Keep(long age, boolean keepsWrites, int epoch) implements ToVisits {}
@@ -50,6 +47,13 @@ public sealed interface ActorMessage {
    * @param needsStale whether it wants the stale value even of a large object
    */
   record Take(long age, EntityType type, String key, int uses, int writes, boolean needsStale)
+      implements ToOwner {}
+
+  /**
+   * An origin wants an object sent to that host, as luggage of an {@link Announced} request. The
+   * host is answered at once, by {@link Forwarded} or {@link Withheld}. From cluster version 17.
+   */
+  record Forward(long age, int host, EntityType type, String key, boolean writes)
       implements ToOwner {}
 
   /**
@@ -196,6 +200,15 @@ public sealed interface ActorMessage {
       return new Join(age, submission, fingerprint, true, moves, luggage, needs);
     }
   }
+
+  /** A join with no luggage. That many owners' answers to a {@link Forward} complete it. */
+  record Announced(int partCount, Join join) implements ActorMessage {}
+
+  /** One encoded {@link Loan}. */
+  record Forwarded(long age, ByteSlice loan) implements ActorMessage {}
+
+  /** The object cannot be luggage, so the host must ask for it. */
+  record Withheld(long age, Need need) implements ActorMessage {}
 
   /** The answer to an {@link Ask}. A busy object is hot or large, and so worth keeping. */
   record Granted(Loan loan, boolean isCopy, boolean isBusy, int weight) implements ActorMessage {}

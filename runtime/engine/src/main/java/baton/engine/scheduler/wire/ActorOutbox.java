@@ -40,11 +40,6 @@ public final class ActorOutbox {
     ActorCodec.write(bufferFor(to), message);
   }
 
-  /** The traveller has run all the errands of its itinerary, and joins that host. */
-  public void sendToHost(Ticket ticket) {
-    ActorCodec.writeJoinOf(bufferFor(ticket.itinerary().host()), ticket);
-  }
-
   public void sendToOwner(String key, ActorMessage message) {
     send(topology.ownerOf(key), message);
   }

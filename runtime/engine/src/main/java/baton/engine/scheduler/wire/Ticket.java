@@ -12,7 +12,7 @@ import baton.steps.bytes.ByteSlice;
  * @param depositedBytes the luggage before this, which has been sent to its origin
  * @param luggage the encoded {@link Loan}s of all that it has read. Owners only add to them, and
  *     never decode them
- * @param itinerary null if it must come back to its origin
+ * @param itinerary null unless a worker of 0.3.1 has sent it
  */
 public record Ticket(
     long age,
@@ -30,9 +30,9 @@ public record Ticket(
   static final int[] NO_STAYS = {};
 
   public static Ticket first(
-      long age, long position, long timeMillis, boolean isRead, int maxHops, Itinerary itinerary) {
+      long age, long position, long timeMillis, boolean isRead, int maxHops) {
     return new Ticket(
-        age, position, timeMillis, isRead, false, maxHops, NO_STAYS, 0, ByteSlice.EMPTY, itinerary);
+        age, position, timeMillis, isRead, false, maxHops, NO_STAYS, 0, ByteSlice.EMPTY, null);
   }
 
   public boolean hasPosition() {
@@ -61,8 +61,7 @@ public record Ticket(
         itinerary);
   }
 
-  public Ticket afterHop(
-      boolean guesses, int[] laterStays, ByteSlice laterLuggage, Itinerary laterItinerary) {
+  public Ticket afterHop(boolean guesses, int[] laterStays, ByteSlice laterLuggage) {
     return new Ticket(
         age,
         position,
@@ -73,6 +72,6 @@ public record Ticket(
         laterStays,
         depositedBytes,
         laterLuggage,
-        laterItinerary);
+        null);
   }
 }
