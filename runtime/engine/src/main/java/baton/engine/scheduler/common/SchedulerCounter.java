@@ -57,6 +57,7 @@ public enum SchedulerCounter {
   /** Travellers that went to their hosts without coming back to their origins. */
   DIRECT_JOINS,
   WITHHELD_LUGGAGE,
+  WIDE_JOURNEYS,
   GRANTS,
   /** Asks that were answered with another host, or with the object's size. */
   REFUSED_ASKS,

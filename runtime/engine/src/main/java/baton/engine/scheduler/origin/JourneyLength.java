@@ -5,7 +5,8 @@ import baton.engine.scheduler.common.SchedulerTuning;
 /**
  * A heuristic: how far one workflow's travellers go, and how long their batches wait for them.
  * Along a chain, each key is found in the object before it, and nothing is quicker than a hop for
- * each. In a loop over computed keys, one trial finds them all. Its gain is in journal page 262.
+ * each. In a loop over computed keys, one trial finds them all. The gains are in journal pages 262
+ * and 472.
  */
 final class JourneyLength {
   // The limit stays within these factors of the first.
@@ -25,8 +26,22 @@ final class JourneyLength {
 
   private static final int MEAN_OF_THE_LAST = 256;
 
+  /** A request with up to this many times the least limit of keys is left to travel. */
+  private static final int LEAST_LIMITS_IN_FEW_KEYS = 2;
+
+  /**
+   * Of longer journeys the first is examined, and then half as many each time, down to one in this.
+   */
+  private static final int MAX_EXAMINATION_PERIOD = 1 << 10;
+
+  /** Requests are no longer tried first once so many in a row have had few keys. */
+  private static final int MAX_NARROW_IN_A_ROW = 64;
+
   private final SchedulerTuning tuning;
   private int maxHops;
+  private int examinationPeriod = 1;
+  private int unexaminedCount;
+  private int narrowInARow = MAX_NARROW_IN_A_ROW;
   private final RunningMean meanHops = new RunningMean(MEAN_OF_THE_LAST);
   private final RunningMean meanMicros = new RunningMean(MEAN_OF_THE_LAST);
 
@@ -54,6 +69,42 @@ final class JourneyLength {
     return Math.max(tuning.deadlineMicros(), (long) micros);
   }
 
+  /** A traveller always gets this far, so that a request with few keys can stand. */
+  int leastHops() {
+    return Math.ceilDiv(tuning.maxHops(), MAX_SHRINKING);
+  }
+
+  boolean areMany(long keyCount) {
+    return keyCount > (long) LEAST_LIMITS_IN_FEW_KEYS * leastHops();
+  }
+
+  /** Whether to find out if a trial could have spared a traveller that ended most of its hops. */
+  boolean examines(int hops) {
+    if (!areMany(hops) || maxHops == leastHops() || ++unexaminedCount < examinationPeriod) {
+      return false;
+    }
+    unexaminedCount = 0;
+    examinationPeriod = Math.min(MAX_EXAMINATION_PERIOD, 2 * examinationPeriod);
+    return true;
+  }
+
+  /** One could have, after the first few. */
+  void foundWideOnTheWay() {
+    maxHops = leastHops();
+  }
+
+  /** Whether its arguments have lately named many keys, so that a trial should come first. */
+  boolean isTriedFirst() {
+    return narrowInARow < MAX_NARROW_IN_A_ROW;
+  }
+
+  void triedFirst(boolean hasManyKeys) {
+    narrowInARow = hasManyKeys ? 0 : narrowInARow + 1;
+    if (hasManyKeys) {
+      examinationPeriod = 1;
+    }
+  }
+
   /** A traveller has come to its end. */
   void ended(int hops, long nanos) {
     meanHops.add(hops);
@@ -65,11 +116,11 @@ final class JourneyLength {
   void cutShort(boolean haveTrialsFoundTheRest) {
     maxHops =
         haveTrialsFoundTheRest
-            ? Math.max(Math.ceilDiv(tuning.maxHops(), MAX_SHRINKING), maxHops / 2)
+            ? Math.max(leastHops(), maxHops / 2)
             : Math.min(MAX_GROWTH * tuning.maxHops(), GROWTH * maxHops);
   }
 
   private double deadlineCount() {
-    return meanHops.value() * DEADLINES_FOR_THE_FIRST_LIMIT / tuning.maxHops();
+    return Math.min(meanHops.value(), maxHops) * DEADLINES_FOR_THE_FIRST_LIMIT / tuning.maxHops();
   }
 }

@@ -199,7 +199,12 @@ public final class RequestOrigin {
   }
 
   private void setOut(OpenRequest request) {
-    if (request.score == null || request.score.deservesPosition()) {
+    scout.setClocks(nowNanos, timeMillis);
+    if (request.score != null
+        && request.score.length.isTriedFirst()
+        && scout.beginIfWide(request)) {
+      request.hasArrived = true; // It has no traveller, so it says nothing of how those fare.
+    } else if (request.score == null || request.score.deservesPosition()) {
       unsealed.add(request);
     } else {
       counters.increment(SchedulerCounter.TRAVELS_WITHOUT_POSITION);
@@ -447,8 +452,7 @@ public final class RequestOrigin {
     Ticket ticket = arrived.ticket();
     boolean isLongRead = false;
     if (arrived.hasEnded() && request.score != null) {
-      request.score.length.ended(
-          request.maxHops - ticket.hopsLeft(), nowNanos - request.departedNanos);
+      noteJourney(request, ticket);
       isLongRead = request.score.length.isLong() && ticket.stays().length <= 1;
     }
     // Without a position, a long traveller would keep all that it reads from others for its whole
@@ -473,6 +477,22 @@ public final class RequestOrigin {
       outbox.send(shard, new ActorMessage.Leave(request.age));
     }
     scout.begin(request, codec.luggageOf(ticket), arrived.hasEnded());
+  }
+
+  private void noteJourney(OpenRequest request, Ticket ticket) {
+    JourneyLength length = request.score.length;
+    int hops = request.maxHops - ticket.hopsLeft();
+    length.ended(hops, nowNanos - request.departedNanos);
+    if (length.examines(hops)) {
+      List<Loan> journey = codec.luggageOf(ticket);
+      if (scout.findsMostAtOnce(request, journey, 0)) {
+        counters.increment(SchedulerCounter.WIDE_JOURNEYS);
+        length.triedFirst(/* hasManyKeys= */ true);
+      } else if (scout.findsMostAtOnce(request, journey, length.leastHops())) {
+        counters.increment(SchedulerCounter.WIDE_JOURNEYS);
+        length.foundWideOnTheWay();
+      }
+    }
   }
 
   private void stand(StandingBatch standing, ActorMessage.Arrived arrived) {

@@ -135,6 +135,61 @@ final class Scout {
   }
 
   /**
+   * Tries a request before it sets out. If its arguments name many keys, this takes them all at
+   * once in place of a traveller, and returns true. But a traveller soon stops at a busy object,
+   * and leads to predictions that need no trial.
+   */
+  boolean beginIfWide(OpenRequest request) {
+    request.keys = new SlotList<>();
+    List<ScoutedKey> unasked = trial.run(request, (Submission.Call) request.submission());
+    boolean isWide =
+        unasked.size() > request.score.length.leastHops()
+            && HostChoice.anchorOf(request.keys.inOrder()) == null;
+    request.score.length.triedFirst(isWide);
+    if (!isWide) {
+      ended(request);
+      request.keys = null;
+      return false;
+    }
+    request.predictions = List.of();
+    request.trialCount = 1;
+    request.streak = retrials.after(executor.lastWorkflow(), 1, request.keys.inOrder().size());
+    if (RequestRules.firstKeyOf(request.submission(), context.types()) instanceof Need first) {
+      ScoutedKey record = keyOf(request, first.type(), first.key());
+      record.writes = true;
+      take(request, record);
+    }
+    unasked.forEach(key -> take(request, key));
+    joinUnlessAwaiting(request);
+    return true;
+  }
+
+  /**
+   * Whether one trial that knew only the first few objects of a finished journey would have named
+   * most of the others, and many. The trial is of a copy of the request, and takes nothing.
+   */
+  boolean findsMostAtOnce(OpenRequest finished, List<Loan> journey, int knownCount) {
+    OpenRequest copy = new OpenRequest(finished.client, finished.age, finished.fingerprint, null);
+    copy.keys = new SlotList<>();
+    SlotList<ScoutedKey> later = new SlotList<>();
+    for (Loan loan : journey) {
+      if (copy.keys.inOrder().size() < knownCount) {
+        noteLoan(keyOf(copy, loan.type(), loan.key()), loan);
+      } else if (copy.keys.find(loan.type(), loan.key()) == null
+          && later.find(loan.type(), loan.key()) == null) {
+        later.add(new ScoutedKey(loan.type(), loan.key()));
+        placeholders.offerSample(loan.type(), loan.stored());
+      }
+    }
+    var _ = trial.run(copy, (Submission.Call) copy.submission());
+    ended(copy);
+    long foundCount =
+        later.inOrder().stream().filter(key -> copy.keys.find(key.type, key.key) != null).count();
+    return finished.score.length.areMany(knownCount + foundCount)
+        && 2 * foundCount > later.inOrder().size();
+  }
+
+  /**
    * Call it before {@link #sendStraight}, with a group, so that the misses on their hints overlap.
    */
   void nameAll(List<OpenRequest> predicted) {
@@ -237,6 +292,7 @@ final class Scout {
   /** The request has run, or never will. */
   void ended(OpenRequest request) {
     keysLeft += request.countedKeyCount;
+    request.countedKeyCount = 0;
   }
 
   /** Gives the busy keys their hints. Returns false if one is long out of date. */
@@ -320,7 +376,7 @@ final class Scout {
       }
       int knownCount = findingCount(request);
       int keyCount = request.keys.inOrder().size();
-      trial.run(request, call);
+      trial.run(request, call).forEach(key -> take(request, key));
       request.fruitfulTrialCount += request.keys.inOrder().size() > keyCount ? 1 : 0;
       if (request.streak != null) {
         request.streak.note(findingCount(request) > knownCount);
@@ -393,7 +449,8 @@ final class Scout {
     }
     if (request.score != null && !request.hasLackedRoom) {
       request.score.room.foundKeys(keys.size());
-      if (request.wasCutShort) {
+      // One trial that found a few keys did no better and no worse than more hops would have.
+      if (request.wasCutShort && (request.fruitfulTrialCount != 1 || isWide(request, keys))) {
         request.score.length.cutShort(isWide(request, keys));
       }
     }
@@ -465,7 +522,7 @@ final class Scout {
   }
 
   private final class Trial implements StepExecutor.Scope<ValueSlot> {
-    private final List<ScoutedKey> unasked = new ArrayList<>();
+    private List<ScoutedKey> unasked;
     private OpenRequest request;
 
     /** Whether the trial has used a value that may not be the real one. */
@@ -479,7 +536,9 @@ final class Scout {
     /** The last object that it entered, or null if that has no key. */
     private ScoutedKey lastKey;
 
-    void run(OpenRequest tried, Submission.Call call) {
+    /** Returns the new keys that their owners must be asked for. */
+    List<ScoutedKey> run(OpenRequest tried, Submission.Call call) {
+      unasked = new ArrayList<>();
       request = tried;
       counters.increment(SchedulerCounter.TRIALS);
       isGuessing = false;
@@ -513,8 +572,7 @@ final class Scout {
       if (executor.takeDecodedBytes() > ActorContext.MAX_UNCOUNTED_BYTES) {
         request.keys.inOrder().forEach(this::boundDecoded);
       }
-      unasked.forEach(key -> take(request, key));
-      unasked.clear();
+      return unasked;
     }
 
     @Override
