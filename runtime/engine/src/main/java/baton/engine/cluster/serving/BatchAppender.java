@@ -5,7 +5,6 @@ import baton.engine.cluster.commit.InputAppends;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.SchedulerContext;
-import baton.engine.cluster.settings.BatchSettings;
 import baton.engine.scheduler.common.BatchReport;
 import java.util.Arrays;
 import java.util.List;
@@ -24,10 +23,14 @@ final class BatchAppender {
    */
   private static final int INLINE_FACTOR_FOR_A_TICK = 5;
 
+  /** An append here waits for the slowest log node, which a spooled manifest does not. */
+  private static final int INLINE_FACTOR_WITH_SPOOLS = 8;
+
   private final InputAppends appends;
-  private final int maxInlineBytes;
+  private final int usualInlineBytes;
   private final Consumer<SchedulerControl.Closed> leader;
 
+  private int maxInlineBytes;
   private long largeInlineBytes;
   private long inlineBytes;
   private long appendedBytes;
@@ -35,11 +38,14 @@ final class BatchAppender {
   BatchAppender(SchedulerContext context, Consumer<SchedulerControl.Closed> leader) {
     this.leader = leader;
     appends = new InputAppends(context, context.channel().self(), 1);
-    BatchSettings settings = context.settings().batches();
+    usualInlineBytes = context.settings().batches().maxInlineBytes();
+    spooling(false);
+  }
 
+  void spooling(boolean isOn) {
     maxInlineBytes =
         Math.min(
-            settings.inlineBytesAt(context.channel().roster().version()), Log.MAX_RECORD_BYTES / 4);
+            usualInlineBytes * (isOn ? INLINE_FACTOR_WITH_SPOOLS : 1), Log.MAX_RECORD_BYTES / 4);
   }
 
   void add(BatchReport report) {

@@ -123,6 +123,7 @@ public final class Ordering {
 
   private boolean needsCut;
   private boolean isDraining;
+  private boolean isSpoolingAnnounced;
   private boolean needsLargerWorker;
 
   Ordering(
@@ -429,8 +430,12 @@ public final class Ordering {
     }
   }
 
-  void hedgeSlowAppends() {
+  void tick() {
     manifests.tick();
+    if (sequencer != null && controlLog.isSpooling() != isSpoolingAnnounced) {
+      isSpoolingAnnounced = !isSpoolingAnnounced;
+      packets.sendToAll(new SchedulerControl.Spooling(isSpoolingAnnounced));
+    }
   }
 
   void fullOfChanges(int worker, boolean isFull) {

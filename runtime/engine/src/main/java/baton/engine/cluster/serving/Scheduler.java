@@ -221,7 +221,7 @@ public final class Scheduler {
       actors.tick();
     }
     if (ordering != null) {
-      ordering.hedgeSlowAppends();
+      ordering.tick();
     }
   }
 
@@ -378,6 +378,7 @@ public final class Scheduler {
       case SchedulerControl.ResumeReplay() -> replay.resumeAfterCut();
       case SchedulerControl.CutReplay() -> cut(overlay.cut());
       case SchedulerControl.Closed closed -> ordering.closed(from, closed);
+      case SchedulerControl.Spooling(boolean isOn) -> actors.spooling(isOn);
       case SchedulerControl.CutWanted(long number) -> ordering.cutWanted(number);
       case SchedulerControl.FullOfChanges(boolean isFull) -> ordering.fullOfChanges(from, isFull);
     }

@@ -117,4 +117,8 @@ public sealed interface SchedulerControl {
       return new CutPoint(position, timeMillis, horizonMillis, digest);
     }
   }
+
+  /** From the leader: spools have begun to commit its manifests, or have ceased to. */
+  @Tag(value = 10, since = ClusterVersion.V0_4_0)
+  record Spooling(@Tag(1) boolean isOn) implements SchedulerControl {}
 }

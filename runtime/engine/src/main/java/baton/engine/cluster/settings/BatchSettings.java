@@ -44,8 +44,6 @@ public record BatchSettings(
                 + "expire.")
         @Agreed
         boolean datedIdsOnly) {
-  private static final int INLINE_FACTOR_WITH_SPOOLS = 8;
-
   public static final BatchSettings DEFAULT =
       new BatchSettings(
           /* maxUnsnapshotted= */ 2_000_000,
@@ -68,14 +66,6 @@ public record BatchSettings(
         commitByMajority,
         keepRepliesSeconds,
         datedIdsOnly);
-  }
-
-  /**
-   * The largest batch that goes inside its manifest. An append apart waits for the slowest log
-   * node, which a spooled manifest does not, so with spools it is far larger.
-   */
-  public int inlineBytesAt(int version) {
-    return usesSpoolsAt(version) ? INLINE_FACTOR_WITH_SPOOLS * maxInlineBytes : maxInlineBytes;
   }
 
   /** Whether a leader opens spools at that cluster version. */
