@@ -100,15 +100,16 @@ public final class FaultSimulation {
       // Not drawn either. After a fault, such workers replay in slices.
       cluster.settings = cluster.settings.with("budgetBytes", 16_384L << seed / 3 % 3);
     }
-    if (seed % 17 % 2 == 1) { // Not drawn. The other seeds have a Kafka without spools.
-      cluster.settings = cluster.settings.with("commitByMajority", true);
-      var _ = cluster.log.addSpools();
-    }
+
     cluster.isRestored = seed % 13 < 3; // Not drawn either.
     cluster.zoneCount = 1 + (int) (seed / 4 % 3); // Not drawn, so that it changes no seed's faults.
     cluster.workersPerMachine = cluster.zoneCount == 1 ? 1 + (int) (seed / 12 % 2) : 1;
     slowness = new BackgroundSlowness(cluster, extras);
     oracle = new LogOracle(eventLoop, cluster.log, workload);
+    if (seed % 17 % 2 == 1) { // Not drawn. The other seeds have a Kafka without spools.
+      cluster.settings = cluster.settings.with("commitByMajority", true);
+      var _ = cluster.log.addSpools();
+    }
     cluster.receiver = oracle.receiver();
     oracle.quarantineObserver =
         next -> cluster.poisonRequests.requireOnlyPoisonRequestsIn(next.requests());

@@ -98,7 +98,7 @@ final class LogOracle {
     workload.calls().forEach(call -> callIndexes.put(call.requestId(), callIndexes.size()));
     reference = workload.newReference();
     receiver = new SimulatedReceiver(eventLoop, workload, reference);
-    log.spools().ifPresent(spools -> spools.observer = spoolJudge);
+    log.observeSpools(spoolJudge);
     log.observeControl(
         (bytes, offset) -> landed(ControlRecord.from(new Log.Entry(offset, bytes)), offset));
   }

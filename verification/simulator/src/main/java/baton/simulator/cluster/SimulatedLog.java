@@ -37,6 +37,8 @@ final class SimulatedLog {
   /** Null unless the log has any. */
   private SimulatedSpools spools;
 
+  private SimulatedSpools.Observer spoolObserver = (_, _, _) -> {};
+
   /** The chance of each kind of mishap, in each call. */
   double flakiness;
 
@@ -81,8 +83,13 @@ final class SimulatedLog {
     controlObserver = observer;
   }
 
+  /** Call it before {@link #addSpools}. */
+  void observeSpools(SimulatedSpools.Observer observer) {
+    spoolObserver = observer;
+  }
+
   SimulatedSpools addSpools() {
-    spools = new SimulatedSpools(eventLoop);
+    spools = new SimulatedSpools(eventLoop, spoolObserver);
     return spools;
   }
 

@@ -39,12 +39,11 @@ final class SimulatedSpools {
     long downUntil;
   }
 
-  Observer observer = (_, _, _) -> {};
-
   /** Lets other events run before each call, as they may between the calls of one job. */
   Runnable beforeCall = () -> {};
 
   private final EventLoop eventLoop;
+  private final Observer observer;
   private final List<Node> nodes =
       IntStream.range(0, NODES.size()).mapToObj(_ -> new Node()).toList();
 
@@ -53,7 +52,8 @@ final class SimulatedSpools {
 
   private long faultsUntil;
 
-  SimulatedSpools(EventLoop eventLoop) {
+  SimulatedSpools(EventLoop eventLoop, Observer observer) {
+    this.observer = observer;
     this.eventLoop = eventLoop;
     unsound = eventLoop.random.nextInt(NODES.size());
   }

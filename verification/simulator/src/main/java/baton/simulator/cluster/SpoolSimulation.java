@@ -1,5 +1,6 @@
 package baton.simulator.cluster;
 
+import java.lang.reflect.InvocationHandler;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static baton.simulator.cluster.LogOracle.require;
@@ -12,6 +13,7 @@ import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.RecordQueue;
 import baton.engine.cluster.control.SpoolTakeover;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.membership.Founding;
@@ -43,7 +45,7 @@ public final class SpoolSimulation {
   private static final int READ_COUNT = 12;
 
   /** Two of these do not fit one record of the control stream. */
-  private static final byte[] LARGE_INPUT = new byte[ControlLogWriter.MAX_MANIFEST_BYTES * 2 / 3];
+  private static final byte[] LARGE_INPUT = new byte[RecordQueue.MAX_MANIFEST_BYTES * 2 / 3];
 
   /** A batch's digest tells it from any other at its position. */
   private record Acknowledged(long position, long digest) {}
@@ -63,10 +65,11 @@ public final class SpoolSimulation {
   public SpoolSimulation(long seed) {
     eventLoop = new EventLoop(seed, null);
     log = new SimulatedLog(eventLoop);
+    log.observeSpools(judge);
     spools = log.addSpools();
     lateChance = eventLoop.span(5, 250) / 1_000.0;
     largeChance = eventLoop.chance(0.1) ? 0.2 : 0;
-    spools.observer = judge;
+
     log.observeControl(
         (bytes, offset) -> landed(ControlRecord.from(new Log.Entry(offset, bytes)), offset));
   }
@@ -241,14 +244,15 @@ public final class SpoolSimulation {
           eventLoop.chance(largeChance)
               ? List.of(new Payload.InlinePayload(LARGE_INPUT))
               : List.of();
-      writer.recordManifest(
-          List.of(Manifest.of(new LoggedBatch(batch, position, parts, next.digest(), 0))),
-          List.of(),
-          Long.MAX_VALUE,
-          () -> {
-            acknowledged.add(next);
-            eventLoop.after(eventLoop.span(100, 30 * MILLI), this::recordNext);
-          });
+      var _ =
+          writer.recordManifest(
+              List.of(Manifest.of(new LoggedBatch(batch, position, parts, next.digest(), 0))),
+              List.of(),
+              Long.MAX_VALUE,
+              () -> {
+                acknowledged.add(next);
+                eventLoop.after(eventLoop.span(100, 30 * MILLI), this::recordNext);
+              });
     }
 
     private void tick() {
@@ -289,11 +293,13 @@ public final class SpoolSimulation {
           Proxy.newProxyInstance(
               Platform.class.getClassLoader(),
               new Class<?>[] {Platform.class},
-              (_, method, arguments) -> {
-                if (method.getName().equals("start")) {
-                  start((Job) arguments[0]);
-                }
-                return method.getName().equals("monotonicNanos") ? 1_000 * eventLoop.now() : null;
+              (proxy, method, arguments) -> {
+                if (method.isDefault()) {
+  return InvocationHandler.invokeDefault(proxy, method, arguments);
+} else if (method.getName().equals("start")) {
+  start((Job) arguments[0]);
+}
+return method.getName().equals("monotonicNanos") ? 1_000 * eventLoop.now() : null;
               });
     }
   }

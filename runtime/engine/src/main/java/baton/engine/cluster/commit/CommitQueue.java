@@ -1,9 +1,9 @@
 package baton.engine.cluster.commit;
 
 import baton.engine.batch.Batch;
-import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.RecordQueue;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Payload;
 import java.util.ArrayDeque;
@@ -24,7 +24,7 @@ import java.util.TreeMap;
  * <p>One manifest is in flight at a time, and whatever becomes ready meanwhile shares the next.
  */
 public final class CommitQueue {
-  static final int MAX_MANIFEST_BYTES = ControlLogWriter.MAX_MANIFEST_BYTES;
+  static final int MAX_MANIFEST_BYTES = RecordQueue.MAX_MANIFEST_BYTES;
 
   // Upper bounds on what a listed batch, a part and an offset take besides inline bytes.
   private static final int BATCH_BYTES = 88;

@@ -37,6 +37,7 @@ public final class ManifestWriter {
 
   private final SchedulerContext context;
   private final InputAppends overflow;
+  private final CopyRelief copyRelief;
   private final ControlLogWriter controlLog;
   private final StreamOffsets streamOffsets;
   private final Consumer<Manifest> committed;
@@ -82,6 +83,7 @@ public final class ManifestWriter {
     this.streamOffsets = streamOffsets;
     this.committed = committed;
     overflow = new InputAppends(context, 1, OVERFLOWS_IN_FLIGHT);
+    copyRelief = new CopyRelief(context, overflow, streamOffsets);
     unsnapshotted = new ArrayList<>(logState.batches());
     timeline = logState.timeline();
     Snapshot snapshot = context.snapshot();
@@ -242,7 +244,9 @@ public final class ManifestWriter {
         sinceMillis = Math.min(sinceMillis, reportedMillis.remove(listed.firstPosition()));
       }
     }
-    controlLog.recordManifest(entries, input, sinceMillis, () -> finish(manifest, startNanos));
+    copyRelief.consider(
+        manifest,
+        controlLog.recordManifest(entries, input, sinceMillis, () -> finish(manifest, startNanos)));
   }
 
   private static boolean hasBlob(List<Payload> parts) {

@@ -62,7 +62,7 @@ public final class SpoolTakeover {
           manifest, new OpenSpools(inherited.series(), manifest.number() + 1, inherited.all()));
     }
     if (!inherited.isEmpty()) {
-      controlLog.recordWithNext(OpenSpools.NONE);
+      controlLog.recordWithNext(List.of(OpenSpools.NONE), 0);
     }
   }
 
