@@ -1,6 +1,5 @@
 package baton.simulator.cluster;
 
-import java.lang.reflect.InvocationHandler;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static baton.simulator.cluster.LogOracle.require;
@@ -293,13 +292,13 @@ public final class SpoolSimulation {
           Proxy.newProxyInstance(
               Platform.class.getClassLoader(),
               new Class<?>[] {Platform.class},
-              (proxy, method, arguments) -> {
-                if (method.isDefault()) {
-  return InvocationHandler.invokeDefault(proxy, method, arguments);
-} else if (method.getName().equals("start")) {
-  start((Job) arguments[0]);
-}
-return method.getName().equals("monotonicNanos") ? 1_000 * eventLoop.now() : null;
+              (_, method, arguments) -> {
+                if (method.getName().equals("start")) {
+                  start((Job) arguments[0]);
+                }
+                long nanos =
+                    method.getName().equals("monotonicNanos") ? 1_000 * eventLoop.now() : 0;
+                return method.getReturnType() == long.class ? nanos : null;
               });
     }
   }
