@@ -18,3 +18,5 @@ BATON_LIB=../baton-0.2.1/target/lib KESTREL=../baton-0.2.1/examples/kestrel/src/
 ```
 
 [model](model/Model.java) came later. It [runs the real actors in simulated time](../244-why-hot-events-collapsed.md), and needs the jars of the commit that last changed it.
+
+[log-engines](log-engines/README.md) compares Kafka, BookKeeper and Ratis beside a slow or dead node, and has the model of [the spools](../489-committing-at-a-majority.md).
