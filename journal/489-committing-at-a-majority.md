@@ -34,15 +34,15 @@ The last two columns say in how many of 10,000 runs [the model](prototypes/log-e
 
 | | rule | code | model | seed |
 | --- | --- | --- | --- | --- |
-| 1 | A spool counts only once the control stream lists it, with its epoch | `SpoolWriter.committed` | 8,518 | 3 |
-| 2 | Manifests commit in order, at two spools or in the control stream. A spool that lags skips what is committed | `SpoolWriter.send`, `advance`, `Flight.commit` | | 1 |
-| 3 | One connection, and an answer counts only at the very next offset | `SpoolWriter.append`; `KafkaSpool.connect` | 32 | 1 |
-| 4 | A spool stays listed until all that it was sent is copied | `SpoolWriter.entryAfter` | 48 | 22 |
+| 1 | A spool counts only once the control stream lists it, with its epoch | `SpoolWriter.committed` | 8,518 | 8 |
+| 2 | Manifests commit in order, at two spools or in the control stream. A spool that lags skips what is committed | `SpoolWriter.send`, `advance`, `Flight.commit` | | 0 |
+| 3 | One connection, and an answer counts only at the very next offset | `SpoolWriter.append`; `KafkaSpool.connect` | 32 | 0 |
+| 4 | A spool stays listed until all that it was sent is copied | `SpoolWriter.entryAfter` | 48 | 356 |
 | 5 | The winner of a claim seals a spool, and then reads it | `SpoolTakeover.sealAndRead` | 3,626 | 0 |
-| 6 | Of each pair it needs one whose epoch is unchanged, or else both | `SpoolReadings.areEnough` | 88 | 18 |
-| 7 | It adopts the unbroken run of that leader's manifests, and copies it before the roster | `SpoolReadings.after`, `SpoolTakeover.recordIn` | 9 | 181; 0 |
-| 8 | A trim drops only what is copied, over the connection that gave the offset | `SpoolWriter.trim`, `Purger.emptySpools` | 2 | 2; 181 |
-| 9 | A reader that needs all that was acknowledged reads the spools by rule 6, and then the control stream | `AcknowledgedState` | 2,612; 1 | 0; 26; 2 |
+| 6 | Of each pair it needs one whose epoch is unchanged, or else both | `SpoolReadings.areEnough` | 88 | 23 |
+| 7 | It adopts the unbroken run of that leader's manifests, and copies it before the roster | `SpoolReadings.after`, `SpoolTakeover.recordIn` | 9 | 16; 0 |
+| 8 | A trim drops only what is copied, over the connection that gave the offset | `SpoolWriter.trim`, `Purger.emptySpools` | 2 | 1; 579 |
+| 9 | A reader that needs all that was acknowledged reads the spools by rule 6, and then the control stream | `AcknowledgedState` | 2,612; 1 | 0; 16; 23 |
 
 **Why that is enough.** An acknowledged manifest is on two listed spools, before any seal. The next leader reads one of them that has not restarted, or both, of which one has a sound disk. After its seals no pair can give the old leader two answers in turn.
 
@@ -59,7 +59,7 @@ The last two columns say in how many of 10,000 runs [the model](prototypes/log-e
 
 An append apart waits for the slowest replica again. So while spools commit, batches of up to 225 KB go inline, and what overflows a manifest waits for the next.
 
-That moves the limit to the copy. The control stream takes 450 KB for each round trip, and beside the machine above it made about ten a second, which is 120,000 sales. The first version would have reached its bound of 32 MB in seconds, and then stalled until all was copied.
+That moves the limit to the copy. The control stream takes 450 KB for each round trip, and commits of 196 ms mean about ten a second, which is 120,000 sales. The first version would have reached its bound of 32 MB in seconds, and then stalled until all was copied.
 Now, while two records' worth wait, `CopyRelief` appends the input to three other streams *after* the commit, and the copy only refers to it. By reasoning that carries four times as much. It was found by arithmetic, not by a run.
 
 Several manifests in flight would gain nothing, since a broker serves one request of a connection at a time.
