@@ -28,12 +28,10 @@ final class BatchAnswer implements CallsAnswer {
 
   private static final int LINE_OVERHEAD_BYTES = "{\"entry\":9999,\"reply\":}\n".length();
 
-  /**
-   * After a part, the next waits for the post's age divided by this. A write costs as much as
-   * several calls, so a busy cluster, whose replies trickle in, must make few. Their number then
-   * grows only with the logarithm of the wait, and no reply's wait grows by more than that share.
-   */
-  private static final int AGE_FOR_EACH_PAUSE = 8;
+  // How long a part gathers replies, by the age of its post: see pauseNanos.
+  private static final double MIN_PAUSE_SHARE = 0.125;
+  private static final double WHOLE_SHARE_AT_NANOS = 400e6;
+  private static final long MAX_PAUSE_NANOS = 100_000_000;
 
   private final HttpExchange exchange;
   private final CallEntry[] entries;
@@ -63,7 +61,18 @@ final class BatchAnswer implements CallsAnswer {
   }
 
   private void sendPartSoon() {
-    exchange.continueLater(this::sendPart);
+    exchange.continueAfter(pauseNanos(), this::sendPart);
+  }
+
+  /**
+   * A write costs as much as dozens of calls, and the replies of a busy cluster trickle in. So a
+   * part waits for company, by a share of the post's age that grows with that age, since long waits
+   * are the sign that processors are short. The last reply never waits. See journal page 483.
+   */
+  private long pauseNanos() {
+    long ageNanos = System.nanoTime() - exchange.arrivedNanos();
+    double share = Math.max(MIN_PAUSE_SHARE, ageNanos / WHOLE_SHARE_AT_NANOS);
+    return (long) Math.min(MAX_PAUSE_NANOS, share * ageNanos);
   }
 
   private void sendPart() {
@@ -93,8 +102,7 @@ final class BatchAnswer implements CallsAnswer {
     }
     int partBytes = (int) bytes;
     exchange.sendsPart(partBytes, () -> part(ready, partBytes));
-    long ageNanos = System.nanoTime() - exchange.arrivedNanos();
-    exchange.continueAfter(ageNanos / AGE_FOR_EACH_PAUSE, this::sendPart);
+    sendPartSoon();
   }
 
   private Response part(BitSet ready, int expectedBytes) {
