@@ -8,7 +8,8 @@ import baton.engine.cluster.settings.AdmissionSettings;
  *
  * <p><b>A worker sheds load once a newcomer would wait clearly longer than the oldest call has.</b>
  * After a stall the two waits are alike, and so they are for clients that send more only as they
- * are answered. A burst is not counted, since it is over before anybody has waited.
+ * are answered. A burst is over before anybody has waited, and the queue may stay as long as that
+ * left it.
  *
  * <p>While it sheds, it queues only what keeps it busy, so that little is left when the flood ends.
  * It stops once that queue has not been full for a while, and after a set time in any case, since
@@ -22,13 +23,16 @@ final class QueueLimit {
   private static final int CALM_DIVISOR = 2;
   private static final int CREDIT_DIVISOR = 2;
 
+  /** So many say little, since a worker that has been idle does not know its rate yet. */
+  private static final int SUB_BATCHES_IN_A_SMALL_BURST = 2;
+
   private final AnswerRate rate = new AnswerRate();
   private AdmissionSettings settings;
   private long sheddingBeganMillis;
   private long shedsUntilMillis;
   private boolean isShedding;
 
-  /** What was queued when the last burst or stall ended, or the least that has been since. */
+  /** What was queued when the last burst or stall ended. */
   private int excusedCount;
 
   // As of the last tick.
@@ -53,9 +57,9 @@ final class QueueLimit {
     boolean isBurst =
         waitMillis < longMillis / SHORT_WAIT_DIVISOR
             || (waitMillis < longMillis / SMALL_BURST_DIVISOR
-                && queuedCount < settings.minSubBatchLimit());
+                && queuedCount < SUB_BATCHES_IN_A_SMALL_BURST * settings.minSubBatchLimit());
     boolean isExcused = isBurst || isShedding || !rate.hasAnsweredSince(nowMillis - waitMillis / 2);
-    excusedCount = isExcused ? queuedCount : Math.min(excusedCount, queuedCount);
+    excusedCount = isExcused ? queuedCount : excusedCount;
     countPerMilli = rate.perMilli();
     isShedding &= nowMillis < shedsUntilMillis;
     if (isShedding) {
@@ -64,7 +68,7 @@ final class QueueLimit {
       maxCount = Integer.MAX_VALUE;
     } else {
       long allowedMillis = Math.min(waitMillis, longMillis) + longMillis / GROWTH_DIVISOR;
-      maxCount = excusedCount + (long) (countPerMilli * allowedMillis);
+      maxCount = Math.max(excusedCount + shortQueueCount(), (long) (countPerMilli * allowedMillis));
     }
   }
 

@@ -51,7 +51,7 @@ class OverloadTest {
     answeredCount = 0;
 
     offer(3_000, factor * capacity, postSize);
-    assertThat(longestWaitMillis).isLessThan(1_500);
+    assertThat(longestWaitMillis).isLessThan(capacity < 10 ? 1_500 : 1_000);
     longestWaitMillis = 0;
     offer(2_000, factor * capacity, postSize);
 
