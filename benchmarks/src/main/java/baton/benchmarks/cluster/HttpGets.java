@@ -1,5 +1,6 @@
 package baton.benchmarks.cluster;
 
+import baton.command.TokenFiles;
 import baton.server.http.AdminSecret;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -21,16 +22,24 @@ public final class HttpGets {
 
   private HttpGets() {}
 
-  /** The body, or nothing unless the status was 200. */
+  /** The body, or nothing unless the status was 200. It sends the environment's admin token. */
   public static CompletableFuture<Optional<String>> get(URI worker, String path) {
-    return bodyOf(HttpRequest.newBuilder(worker.resolve(path)), 200);
+    return bodyOf(requestWithToken(worker, path), 200);
   }
 
-  /** The same for an admin route of a worker that this user has started with no token. */
-  public static Optional<String> getAsOperator(URI worker, String path) {
+  private static HttpRequest.Builder requestWithToken(URI worker, String path) {
     HttpRequest.Builder request = HttpRequest.newBuilder(worker.resolve(path));
+    TokenFiles.read(null, TokenFiles.ADMIN_VARIABLE).stream()
+        .findFirst()
+        .ifPresent(token -> request.header("Authorization", "Bearer " + token));
+    return request;
+  }
+
+  /** The same for an admin route, even of a worker that this user has started with no token. */
+  public static Optional<String> getAsOperator(URI worker, String path) {
+    HttpRequest.Builder request = requestWithToken(worker, path);
     secretOf(worker)
-        .ifPresent(secret -> request.header("Authorization", "Bearer " + secret.token()));
+        .ifPresent(secret -> request.setHeader("Authorization", "Bearer " + secret.token()));
     return bodyOf(request, 200).join();
   }
 
