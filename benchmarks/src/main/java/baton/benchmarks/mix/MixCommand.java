@@ -260,12 +260,16 @@ public final class MixCommand implements Callable<Integer> {
           .forEach(
               (name, figures) ->
                   console.printf(
-                      "  %-28s %8d requests, %6s answered, %7d aborted | %s%n",
+                      "  %-28s %8d requests, %6s answered, %7d aborted | %s%s%n",
                       name,
                       figures.requests(),
                       share(figures),
                       figures.aborted(),
-                      figures.latencies()));
+                      figures.latencies(),
+                      figures.aborted() == 0
+                          ? ""
+                          : " | p99 of the committed %.0f ms"
+                              .formatted(figures.committedP99Millis())));
     }
   }
 

@@ -138,6 +138,9 @@ final class MixRun {
     List<Outcome> outcomes = load.outcomes(checks);
     measurement = Measurement.of(span, outcomes, before, after);
     record("the load", span, outcomes);
+    progress.accept(
+        "Not checked yet: %.0f answers/s, %s."
+            .formatted(measurement.answersPerSecond(), measurement.overall().latencies()));
   }
 
   private void record(String stage, MixSender.Span span, List<Outcome> outcomes) {
