@@ -89,7 +89,6 @@ final class Convoys {
     if (isHalted) {
       counters.increment(SchedulerCounter.STRUCK_IN_A_CONVOY);
       convoy.behind.add(parcel);
-      parcel.noteLacked(convoy.lacked);
       parcel.followCount++;
     }
     return isHalted;
