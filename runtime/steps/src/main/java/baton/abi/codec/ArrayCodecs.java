@@ -13,6 +13,7 @@ final class ArrayCodecs {
   private ArrayCodecs() {}
 
   static final class OfReferences extends TypeCodec {
+    private static final int ELEMENTS_IN_A_PREFETCH = 512;
 
     OfReferences() {
       super(true, true);
@@ -32,7 +33,11 @@ final class ArrayCodecs {
     @Override
     void writeBody(ValueWriter out, Object array) {
       Object[] elements = (Object[]) array;
-      for (int start = 0, end; start < elements.length; start = end) {
+      for (int start = 0, end, fetched = 0; start < elements.length; start = end) {
+        if (start >= fetched) {
+          fetched = Math.min(elements.length, start + ELEMENTS_IN_A_PREFETCH);
+          out.prefetched += prefetch(elements, start, fetched);
+        }
         end = endOfRun(elements, start);
         if (end - start > 1) {
           out.bytes.writeByte(Tags.RUN).writeUnsigned(end - start);
@@ -41,6 +46,17 @@ final class ArrayCodecs {
         out.writeValue(elements[start]);
       }
       out.requireWithinLimit();
+    }
+
+    /** Brings the strings into the processor's cache, with their misses overlapped. */
+    private static int prefetch(Object[] elements, int from, int to) {
+      int sum = 0;
+      if (elements instanceof String[] strings) {
+        for (int i = from; i < to; i++) {
+          sum += strings[i] == null ? 0 : strings[i].length();
+        }
+      }
+      return sum;
     }
 
     private static int endOfRun(Object[] elements, int start) {

@@ -42,6 +42,9 @@ public final class ValueWriter {
   final CodecTable codecs;
   ByteWriter bytes;
 
+  /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
+  int prefetched;
+
   private final BackReferences seen = new BackReferences();
   private final RecentStrings recentStrings = new RecentStrings();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();

@@ -3,6 +3,7 @@ package baton.engine.scheduler.common;
 import baton.abi.EntityType;
 import baton.engine.run.SlotTable;
 import baton.engine.run.ValueSlot;
+import baton.engine.scheduler.wire.KeyTypes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,9 +17,14 @@ public final class SlotList<S extends ValueSlot> {
   private final ArrayList<S> slots = new ArrayList<>(6);
   private SlotTable<S> table;
 
+  /** The set of the slots' classes, which ends most fruitless searches at once. */
+  private long classes;
+
   /** Returns null if there is none. */
   public S find(EntityType type, String key) {
-    if (table != null) {
+    if ((classes & KeyTypes.bitOf(type)) == 0) {
+      return null;
+    } else if (table != null) {
       return table.find(type, key);
     }
     for (int i = 0; i < slots.size(); i++) {
@@ -31,6 +37,7 @@ public final class SlotList<S extends ValueSlot> {
 
   public S add(S slot) {
     slots.add(slot);
+    classes |= KeyTypes.bitOf(slot.type);
     if (table != null) {
       table.add(slot);
     } else if (slots.size() > MAX_SCANNED) {
@@ -47,6 +54,7 @@ public final class SlotList<S extends ValueSlot> {
 
   public void clear() {
     slots.clear();
+    classes = 0;
     table = null;
   }
 }

@@ -227,7 +227,7 @@ final class BatchRunner {
       if (i % HostPrefetcher.REQUESTS_IN_A_GROUP == 0) {
         prefetcher.beforeRunning(ready.nextArrivals(HostPrefetcher.REQUESTS_IN_A_GROUP));
       }
-      parcel.openLuggage(context.types());
+      parcel.openLuggage();
       if (parcel.pins == null
           && parcel.hasLostAnchor()
           && parcel.join.moves() < tuning.maxMoves()) {

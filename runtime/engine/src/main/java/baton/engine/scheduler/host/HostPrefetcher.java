@@ -47,10 +47,12 @@ final class HostPrefetcher {
   }
 
   void beforeAdmitting(List<Parcel> parcels) {
+    String lastKey = null;
     for (int i = 0; i < parcels.size(); i++) {
       List<Need> needs = parcels.get(i).join.needs();
-      if (!needs.isEmpty()) {
-        residents.add(SlotTable.hashOf(needs.getFirst().type(), needs.getFirst().key()));
+      if (!needs.isEmpty() && !needs.getFirst().key().equals(lastKey)) {
+        lastKey = needs.getFirst().key();
+        residents.add(SlotTable.hashOf(needs.getFirst().type(), lastKey));
       }
     }
     long sum = 0;

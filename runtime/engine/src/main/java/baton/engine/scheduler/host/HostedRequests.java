@@ -123,7 +123,7 @@ final class HostedRequests {
 
   void pinNeeds(Parcel parcel) {
     if (parcel.pins == null) {
-      parcel.openLuggage(context.types());
+      parcel.openLuggage();
       parcel.pins = new ArrayList<>();
       parcel.join.luggage().forEach(run::offerSample);
       for (Need need : parcel.join.needs()) {

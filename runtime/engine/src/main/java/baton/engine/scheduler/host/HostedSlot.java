@@ -28,7 +28,7 @@ final class HostedSlot extends ValueSlot {
   long written;
   long used;
 
-  /** That of its name in a {@link SlotTable}. A record in luggage has none. */
+  /** That of its name in a {@link SlotTable}. Luggage has none. */
   int hash;
 
   /** That of a write which its owner does not have yet, or {@link #SAVED}. */

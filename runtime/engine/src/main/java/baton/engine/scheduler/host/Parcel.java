@@ -4,7 +4,6 @@ import static baton.engine.scheduler.common.Invariants.require;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
-import baton.engine.run.SlotTable;
 import baton.engine.scheduler.common.SlotList;
 import baton.engine.scheduler.wire.ActorMessage;
 import baton.engine.scheduler.wire.Demand;
@@ -151,7 +150,7 @@ public final class Parcel {
   }
 
   /** Gives each object that it has brought a slot, unless that has been done. */
-  void openLuggage(KeyTypes types) {
+  void openLuggage() {
     if (luggage != null) {
       return;
     }
@@ -160,9 +159,7 @@ public final class Parcel {
     for (int i = 0; i < broughtCount; i++) {
       Loan loan = join.luggage().get(i);
       require(loan.handle() != Loan.PEEKED, "luggage has been lent", loan);
-      HostedSlot slot = luggage.add(new HostedSlot(loan.type(), loan.key()));
-      slot.fill(loan, HostedSlot.Access.LUGGAGE);
-      slot.hash = types.isRecord(slot.type) ? 0 : SlotTable.hashOf(slot.type, slot.key);
+      luggage.add(new HostedSlot(loan.type(), loan.key())).fill(loan, HostedSlot.Access.LUGGAGE);
     }
   }
 

@@ -134,7 +134,7 @@ final class ResidentPolicy {
     if (!keeping.keepsAny()) {
       return;
     }
-    parcel.openLuggage(context.types());
+    parcel.openLuggage();
     List<HostedSlot> luggage = parcel.luggage.inOrder();
     boolean hasKept = false;
     for (int i = 0; i < luggage.size(); i++) {

@@ -30,7 +30,13 @@ final class Residents {
   private final List<HostedSlot> recalled = new ArrayList<>();
 
   /** By the low bits of their hashes, the objects that are asked for. It spares most look-ups. */
-  private final int[] askedCounts = new int[256];
+  private final int[] askedCounts = new int[2_048];
+
+  /**
+   * By the low bits of its class, the slot that was last found, or null. The requests of a hot host
+   * mostly use the same few objects, which are thus found without hashing.
+   */
+  private final HostedSlot[] lastFound = new HostedSlot[32];
 
   private long bytes;
   private long useClock;
@@ -76,7 +82,12 @@ final class Residents {
 
   /** Returns null unless it is here, at least as a copy. */
   HostedSlot find(EntityType type, String key) {
-    return table.find(type, key) instanceof HostedSlot slot && slot.allows(false) ? slot : null;
+    HostedSlot slot = lastFound[placeOf(type)];
+    if (slot == null || !slot.hasName(type, key)) {
+      slot = table.find(type, key);
+      lastFound[placeOf(type)] = slot;
+    }
+    return slot != null && slot.allows(false) ? slot : null;
   }
 
   /** Returns null unless it is here or wanted. */
@@ -124,6 +135,7 @@ final class Residents {
    * Makes luggage a resident, and returns the slot that then has it. It must have no unsaved write.
    */
   HostedSlot adopt(HostedSlot luggage) {
+    luggage.hash = SlotTable.hashOf(luggage.type, luggage.key);
     if (table.find(luggage.type, luggage.key, luggage.hash) != null) {
       luggage.access = HostedSlot.Access.NONE;
       return arrive(
@@ -144,22 +156,22 @@ final class Residents {
   }
 
   boolean hasAskedFor(HostedSlot luggage) {
-    return askedCounts[luggage.hash & (askedCounts.length - 1)] > 0
-        && table.find(luggage.type, luggage.key, luggage.hash) instanceof HostedSlot slot
+    return askedCounts[askedPlaceOf(luggage)] > 0
+        && table.find(luggage.type, luggage.key) instanceof HostedSlot slot
         && slot.residence.reservedBytes > 0;
   }
 
   /** Makes it the luggage of a request that has finished, so that the encoder takes it home. */
   void sendHomeWith(Parcel parcel, HostedSlot slot) {
     require(slot.unsavedEpoch == HostedSlot.SAVED, "only one thread may save an object", slot);
-    table.remove(slot.type, slot.key);
+    remove(slot);
     bytes -= slot.residence.countedBytes;
     slot.access = HostedSlot.Access.LUGGAGE;
     parcel.luggage.add(slot);
   }
 
   void reserve(HostedSlot slot, int reservedBytes) {
-    askedCounts[slot.hash & (askedCounts.length - 1)] +=
+    askedCounts[askedPlaceOf(slot)] +=
         Integer.signum(reservedBytes) - Integer.signum(slot.residence.reservedBytes);
     bytes += reservedBytes - slot.residence.reservedBytes;
     slot.residence.reservedBytes = reservedBytes;
@@ -233,7 +245,7 @@ final class Residents {
 
   void forgetIfUnwanted(HostedSlot slot) {
     if (!slot.allows(false) && slot.residence.pins.isEmpty() && slot.residence.reservedBytes == 0) {
-      table.remove(slot.type, slot.key);
+      remove(slot);
     }
   }
 
@@ -241,5 +253,19 @@ final class Residents {
     int now = slot.hasValue() ? slot.memoryBytes() : 0;
     bytes += now - slot.residence.countedBytes;
     slot.residence.countedBytes = now;
+  }
+
+  private void remove(HostedSlot slot) {
+    table.remove(slot.type, slot.key);
+    lastFound[placeOf(slot.type)] = null;
+  }
+
+  private int placeOf(EntityType type) {
+    return type.number() & (lastFound.length - 1);
+  }
+
+  /** A string keeps this hash, which its owner is found by in any case. */
+  private int askedPlaceOf(HostedSlot slot) {
+    return slot.key.hashCode() & (askedCounts.length - 1);
   }
 }

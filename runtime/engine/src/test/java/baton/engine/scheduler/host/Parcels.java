@@ -2,7 +2,6 @@ package baton.engine.scheduler.host;
 
 import baton.engine.batch.Submission;
 import baton.engine.scheduler.wire.ActorMessage;
-import baton.engine.scheduler.wire.KeyTypes;
 import java.util.List;
 
 final class Parcels {
@@ -15,7 +14,7 @@ final class Parcels {
             new ActorMessage.Join(
                 age, new Submission.Lookup("id"), 0, true, 0, List.of(), List.of()),
             null);
-    parcel.openLuggage(new KeyTypes(List.of()));
+    parcel.openLuggage();
     return parcel;
   }
 }
