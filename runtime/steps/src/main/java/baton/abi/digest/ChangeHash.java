@@ -7,6 +7,7 @@ import baton.abi.journal.Bookkeeping;
 import baton.abi.journal.Journal;
 import baton.abi.journal.ObjectPart;
 import baton.steps.Runner;
+import java.util.Map;
 
 /**
  * Finds what a transaction has added to an entity's {@link ContentHash}, in a time that follows its
@@ -15,6 +16,10 @@ import baton.steps.Runner;
  */
 public final class ChangeHash {
   private static final int NO_FIELD = -1;
+
+  // The places of a map's entry: that it has been met, and that its old value has been counted.
+  private static final int MET = 0;
+  private static final int VALUE = 1;
 
   private final Journal journal;
   private final Terms terms;
@@ -134,28 +139,34 @@ public final class ChangeHash {
       return value == ElementWrites.NONE ? 0 : terms.ofPlainElement(field, index, hashOf(value));
     }
 
-    /** A value that is not plain counts even if it stays, since the rest has those in order. */
+    /**
+     * An entry's term is taken with its last value whenever it is linked or taken out. So one that
+     * was there before, and had another value, owes the difference.
+     */
     @Override
-    public void entry(Object node, Object key, Object old, Object present) {
-      if (written.add(node, 0)) {
-        long keyHash = hashOf(key);
-        sum += entryTerm(keyHash, present) - entryTerm(keyHash, old);
+    public void replaced(Map.Entry<?, ?> entry, Object old) {
+      var _ = written.add(entry, MET);
+      if (written.add(entry, VALUE)) {
+        long keyHash = hashOf(entry.getKey());
+        sum += terms.ofEntry(field, keyHash, hashOf(entry.getValue()));
+        sum -= terms.ofEntry(field, keyHash, hashOf(old));
       }
     }
 
-    private long entryTerm(long keyHash, Object value) {
-      return value == ElementWrites.NONE ? 0 : terms.ofEntry(field, keyHash, hashOf(value));
-    }
-
     @Override
-    public void linked(Object earlierKey, Object key, Object laterKey, boolean isAdded) {
-      long own = hashOf(key);
-      long earlier = earlierKey == ElementWrites.NONE ? Terms.END : hashOf(earlierKey);
-      long later = laterKey == ElementWrites.NONE ? Terms.END : hashOf(laterKey);
+    public void linked(
+        Map.Entry<?, ?> earlier, Map.Entry<?, ?> entry, Map.Entry<?, ?> later, boolean isAdded) {
+      if (written.add(entry, MET) && isAdded) {
+        var _ = written.add(entry, VALUE); // It is new, so its earlier values never counted.
+      }
+      long own = hashOf(entry.getKey());
+      long before = earlier == null ? Terms.END : hashOf(earlier.getKey());
+      long after = later == null ? Terms.END : hashOf(later.getKey());
       long added =
-          terms.ofNeighbours(field, earlier, own)
-              + terms.ofNeighbours(field, own, later)
-              - terms.ofNeighbours(field, earlier, later);
+          terms.ofEntry(field, own, hashOf(entry.getValue()))
+              + terms.ofNeighbours(field, before, own)
+              + terms.ofNeighbours(field, own, after)
+              - terms.ofNeighbours(field, before, after);
       sum += isAdded ? added : -added;
     }
   }

@@ -5,7 +5,7 @@ public interface Container {
   /** Is told of a container's contents, in the order of iteration. */
   interface Contents {
     /** Of what it stores beside its elements, which never changes. */
-    void setting(boolean value);
+    void setting(Object value);
 
     void element(int index, Object value);
 

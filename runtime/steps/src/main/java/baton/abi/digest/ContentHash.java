@@ -96,8 +96,9 @@ public final class ContentHash {
     }
 
     @Override
-    public void setting(boolean value) {
-      restBytes.writeByte(1).writeBoolean(value);
+    public void setting(Object value) {
+      restBytes.writeByte(1);
+      rest.writeValue(value);
     }
 
     @Override

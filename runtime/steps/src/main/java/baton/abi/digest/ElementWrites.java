@@ -1,8 +1,10 @@
 package baton.abi.digest;
 
+import java.util.Map;
+
 /** A target of journal entries that can say what they did to the elements of a container. */
 public interface ElementWrites {
-  /** In place of the value of an element that does not exist, or a key beyond a map's ends. */
+  /** In place of the value of an element that does not exist. */
   Object NONE = new Object();
 
   /** Is told of a transaction's writes, oldest first, once it has ended. */
@@ -10,11 +12,12 @@ public interface ElementWrites {
     /** {@code old} is the value before this write, and {@code present} that after all of them. */
     void element(int index, Object old, Object present);
 
-    /** Likewise. {@code node} tells the entry from an earlier or later one with an equal key. */
-    void entry(Object node, Object key, Object old, Object present);
+    /** The entry had that value before this write. */
+    void replaced(Map.Entry<?, ?> entry, Object old);
 
-    /** An entry has been put between those with two other keys, or taken from between them. */
-    void linked(Object earlierKey, Object key, Object laterKey, boolean isAdded);
+    /** The entry has been put between two others, or taken out there. Null is the map's end. */
+    void linked(
+        Map.Entry<?, ?> earlier, Map.Entry<?, ?> entry, Map.Entry<?, ?> later, boolean isAdded);
   }
 
   /** Takes a journal entry's three values. Returns false if the listener has no words for it. */

@@ -29,7 +29,7 @@ final class HashTable<K, V> implements ObjectPart, ElementWrites {
   private static final int UNLINK = 1;
   private static final int WHOLE = 2;
 
-  static final class Link<K, V> extends Node<K, V> implements ElementWrites {
+  static final class Link<K, V> extends Node<K, V> {
     int hash;
 
     private Link<K, V> sameBucket;
@@ -37,24 +37,13 @@ final class HashTable<K, V> implements ObjectPart, ElementWrites {
     private Link<K, V> laterWithHash;
     Link<K, V> before = this;
     Link<K, V> after = this;
-
-    @Override
-    public boolean batonDescribe(int slot, long unused, Object old, Listener listener) {
-      listener.entry(this, key, old, presentValue());
-      return true;
-    }
-
-    /** A link that has been taken out still has its old neighbours, but they do not have it. */
-    private Object presentValue() {
-      return before.after == this ? value : NONE;
-    }
   }
 
   /** A link that is put between two others. */
   private record Linking<K, V>(Link<K, V> link, Link<K, V> before, Link<K, V> after) {}
 
-  /** A link that is taken out, with the one after it and its value at that time. */
-  private record Unlinking<K, V>(Place<K, V> place, Link<K, V> after, V value) {}
+  /** A link that is taken out, and the one after it. */
+  private record Unlinking<K, V>(Place<K, V> place, Link<K, V> after) {}
 
   /** {@code earlierWithHash} is null for the first link with its hash. */
   private record Place<K, V>(
@@ -145,7 +134,7 @@ final class HashTable<K, V> implements ObjectPart, ElementWrites {
   void remove(Link<K, V> link) {
     Journal journal = Barriers.journal();
     if (needsEntry(journal)) {
-      journal.record(this, UNLINK, changes, new Unlinking<>(placeOf(link), link.after, link.value));
+      journal.record(this, UNLINK, changes, new Unlinking<>(placeOf(link), link.after));
     }
     if (MarkWord.isInState(owner.batonMark())) {
       journal.removals().add(link);
@@ -245,17 +234,15 @@ final class HashTable<K, V> implements ObjectPart, ElementWrites {
   @Override
   public boolean batonDescribe(int operation, long oldChanges, Object change, Listener listener) {
     if (change instanceof Linking<?, ?>(var link, var before, var after)) {
-      listener.entry(link, link.key, NONE, link.presentValue());
-      listener.linked(keyOf(before), link.key, keyOf(after), true);
-    } else if (change instanceof Unlinking<?, ?>(var place, var after, var value)) {
-      listener.entry(place.link, place.link.key, value, place.link.presentValue());
-      listener.linked(keyOf(place.before), place.link.key, keyOf(after), false);
+      listener.linked(unlessEnd(before), link, unlessEnd(after), true);
+    } else if (change instanceof Unlinking<?, ?>(var place, var after)) {
+      listener.linked(unlessEnd(place.before), place.link, unlessEnd(after), false);
     }
     return operation != WHOLE;
   }
 
-  private Object keyOf(Link<?, ?> link) {
-    return link == ends ? NONE : link.key;
+  private Link<?, ?> unlessEnd(Link<?, ?> link) {
+    return link == ends ? null : link;
   }
 
   private void putBack(Place<K, V> place) {

@@ -133,7 +133,7 @@ public class Sequence<E> extends TrackedList<E> implements Container, ElementWri
     requireWithin(index, index);
     Journal journal = Barriers.journal();
     if (needsEntry(journal, 1)) {
-      record(journal, index == count ? APPEND : INSERT, index, null);
+      record(journal, index == count ? APPEND : INSERT, index, noteOfInsertion(index, element));
     }
     if (movesGap) {
       open(index, 1);
@@ -160,7 +160,7 @@ public class Sequence<E> extends TrackedList<E> implements Container, ElementWri
     requireWithin(index, index + 1);
     Journal journal = Barriers.journal();
     if (needsEntry(journal, 1)) {
-      record(journal, index == count - 1 ? DELETE_LAST : DELETE, index, at(index));
+      record(journal, index == count - 1 ? DELETE_LAST : DELETE, index, noteOfDeletion(index));
     }
     removing(journal, index, index + 1);
     if (movesGap) {
@@ -200,6 +200,20 @@ public class Sequence<E> extends TrackedList<E> implements Container, ElementWri
     if (from < 0 || to > count) {
       throw new ConcurrentModificationException();
     }
+  }
+
+  /** What the journal keeps beside the index. */
+  Object noteOfInsertion(int index, E element) {
+    return null;
+  }
+
+  Object noteOfDeletion(int index) {
+    return at(index);
+  }
+
+  /** The element that such a note was made of. */
+  Object deletedIn(Object note) {
+    return note;
   }
 
   void noteAdded(AddedValues additions, Object element) {
@@ -244,7 +258,7 @@ public class Sequence<E> extends TrackedList<E> implements Container, ElementWri
     switch (operation) {
       case PUT -> slots[slotOf(index)] = reference;
       case INSERT, APPEND -> close(index, 1);
-      case DELETE, DELETE_LAST -> replace(index, 0, new Object[] {reference});
+      case DELETE, DELETE_LAST -> replace(index, 0, new Object[] {deletedIn(reference)});
       case SPLICE -> replace(index, ((Splice) reference).addedCount, ((Splice) reference).removed);
       case WHOLE -> initialise((Object[]) reference);
       default -> super.batonRestore(operation, number, reference);
@@ -270,7 +284,7 @@ public class Sequence<E> extends TrackedList<E> implements Container, ElementWri
   }
 
   @Override
-  public final boolean batonDescribe(int operation, long number, Object old, Listener listener) {
+  public boolean batonDescribe(int operation, long number, Object old, Listener listener) {
     if (operation != PUT && operation != APPEND && operation != DELETE_LAST) {
       return false;
     }

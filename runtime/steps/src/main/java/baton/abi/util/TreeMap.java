@@ -1,5 +1,6 @@
 package baton.abi.util;
 
+import baton.abi.digest.Container;
 import java.io.Serializable;
 import java.util.Comparator;
 import java.util.Map;
@@ -11,7 +12,7 @@ import java.util.SortedMap;
 
 /** Stands in for {@link java.util.TreeMap} and for its views. */
 public class TreeMap<K, V> extends SortedRange<K, V>
-    implements NavigableMap<K, V>, Cloneable, Serializable {
+    implements NavigableMap<K, V>, Container, Cloneable, Serializable {
   public TreeMap() {}
 
   public TreeMap(Comparator<? super K> order) {
@@ -77,6 +78,19 @@ public class TreeMap<K, V> extends SortedRange<K, V>
       throw new NoSuchElementException();
     }
     return node.key;
+  }
+
+  @Override
+  public final Container batonElements() {
+    return getClass() == TreeMap.class && root == this ? this : null;
+  }
+
+  @Override
+  public final void batonList(Contents contents) {
+    contents.setting(order);
+    for (int i = 0; i < own.count(); i++) {
+      contents.entry(own.at(i).key, own.at(i).value);
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package baton.abi.util;
 
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
+import baton.abi.digest.Container;
 import java.io.Serializable;
 import java.util.Collection;
 import java.util.Comparator;
@@ -14,7 +15,8 @@ import java.util.SortedSet;
 import java.util.Spliterator;
 
 /** Stands in for {@link java.util.TreeSet}, for its views, and for the keys of a sorted map. */
-public class TreeSet<E> extends KeySet<E> implements NavigableSet<E>, Cloneable, Serializable {
+public class TreeSet<E> extends KeySet<E>
+    implements NavigableSet<E>, Container, Cloneable, Serializable {
   /** False for the keys of a map that the application can see. */
   private boolean standsAlone = true;
 
@@ -44,6 +46,11 @@ public class TreeSet<E> extends KeySet<E> implements NavigableSet<E>, Cloneable,
 
   public static <E> TreeSet<E> readOnly(TreeSet<E> set) {
     return new TreeSet<>(TreeMap.readOnly(set.tree()), set.standsAlone);
+  }
+
+  @Override
+  public final Container batonElements() {
+    return tree().batonElements();
   }
 
   private TreeMap<E, Object> tree() {

@@ -44,9 +44,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ContentHashTest {
   /** The edits below this number change only plain values, where those have terms. */
-  private static final int FOLLOWED_EDITS = 20;
+  private static final int FOLLOWED_EDITS = 24;
 
-  private static final int ALL_EDITS = 36;
+  private static final int ALL_EDITS = 42;
 
   private static final Program BAGS =
       Testkit.compile(
@@ -77,7 +77,9 @@ class ContentHashTest {
                   final Map<Object, Object> map = new HashMap<>();
                   final LinkedHashMap<Object, Object> recent = new LinkedHashMap<>(4, 1, true);
                   final LinkedHashSet<Object> set = new LinkedHashSet<>();
-                  final TreeMap<Integer, Object> sorted = new TreeMap<>();
+                  final TreeMap<Integer, Object> sorted = new TreeMap<>(Comparator.reverseOrder());
+                  final TreeSet<Integer> ranks = new TreeSet<>();
+                  final Deque<Integer> queue = new ArrayDeque<>();
                   Bag(String key) { super(key); }
                   Object plain(int n) {
                     return switch (n % 8) {
@@ -123,10 +125,16 @@ class ContentHashTest {
                           first.setValue(plain(b));
                         }
                       }
-                      case 20 -> box.count = a;
-                      case 21 -> bytes[a % 3] = (byte) b;
-                      case 22 -> sorted.put(a, plain(b));
-                      case 23 -> list.addFirst(plain(a));
+                      case 20 -> sorted.put(a, plain(b));
+                      case 21 -> { sorted.remove(a); sorted.tailMap(b, true).pollFirstEntry(); }
+                      case 22 -> { ranks.add(a); ranks.remove(b); }
+                      case 23 -> {
+                        var entries = sorted.entrySet().iterator();
+                        if (entries.hasNext()) {
+                          entries.next().setValue(plain(b));
+                          if (a % 2 == 0) entries.remove();
+                        }
+                      }
                       case 24 -> { if (a < list.size()) list.remove(a); }
                       case 25 -> list.add(mutable(a));
                       case 26 -> map.put(plain(a), mutable(b));
@@ -137,7 +145,13 @@ class ContentHashTest {
                       case 31 -> objects = objects.clone();
                       case 32 -> { list.clear(); map.clear(); recent.clear(); }
                       case 33 -> any = List.of(mutable(a));
-                      case 34 -> { for (int i = 0; i < 200; i++) { number++; longs[i % 7]++; } }
+                      case 34 -> box.count = a;
+                      case 35 -> bytes[a % 3] = (byte) b;
+                      case 36 -> list.addFirst(plain(a));
+                      case 37 -> { if (a < 8) queue.add(b); else queue.poll(); }
+                      case 38 -> sorted.put(a, mutable(b));
+                      case 39 -> { alias = sorted.headMap(a); sorted.tailMap(b).clear(); }
+                      case 40 -> { for (int i = 0; i < 200; i++) { number++; longs[i % 7]++; } }
                       default -> { for (int i = 0; i < 200; i++) { set.add(i); set.remove(i); } }
                     }
                   }
@@ -194,7 +208,7 @@ class ContentHashTest {
     }
     checker.run(BAGS.catalogue().encode("Bag", "k", "edit", "[" + edits + "]"));
 
-    assertThat(checker.lastHash).isEqualTo(-8489901192400046147L);
+    assertThat(checker.lastHash).isEqualTo(2078549806899529388L);
   }
 
   @Tag("campaign")
