@@ -1,5 +1,7 @@
 package baton.abi.values;
 
+import baton.AlreadyExists;
+import baton.NotFound;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.MapEntry;
@@ -37,6 +39,14 @@ final class ValueTransfer implements ObjectVisitor {
    * pointer only if the call was local.
    */
   private static final int SMALL_EXCEPTION_BYTES = 4_096;
+
+  /** The commonest exceptions that are not the application's own, and so always get a trace. */
+  private static final Set<Class<?>> MESSAGE_ONLY =
+      Set.of(
+          NotFound.class,
+          AlreadyExists.class,
+          IllegalStateException.class,
+          IllegalArgumentException.class);
 
   private final Context context;
   private final Journal journal;
@@ -89,10 +99,25 @@ final class ValueTransfer implements ObjectVisitor {
       this.sender = null;
     }
     pay(values);
+    if (isResult && isAsGoodAsACopy(values[0])) {
+      return;
+    }
     reader.begin(new ByteReader(scratch.array(), 0, scratch.size()), journal.epoch());
     for (int i = 0; i < values.length; i++) {
       values[i] = reader.readValue();
     }
+  }
+
+  /**
+   * Whether it is an exception with only a message, which has moved. Making a copy would walk the
+   * stack again, for a trace that nobody reads.
+   */
+  private static boolean isAsGoodAsACopy(Object result) {
+    return result instanceof Throwable thrown
+        && MESSAGE_ONLY.contains(thrown.getClass())
+        && MarkWord.of(thrown) == 0
+        && thrown.getCause() == null
+        && thrown.getSuppressed().length == 0;
   }
 
   private void pay(Object[] values) {
