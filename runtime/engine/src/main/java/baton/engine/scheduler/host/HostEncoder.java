@@ -89,5 +89,8 @@ public final class HostEncoder {
     outbox.sendToOwner(
         slot.key,
         new ActorMessage.Returned(slot.handle, false, slot.used, slot.takeUnsaved(executor)));
+    if (slot.residence != null) {
+      slot.unload(); // It may stay some resident's successor, where nothing counts it.
+    }
   }
 }

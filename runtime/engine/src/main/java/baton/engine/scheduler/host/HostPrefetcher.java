@@ -1,5 +1,6 @@
 package baton.engine.scheduler.host;
 
+import baton.Entity;
 import baton.engine.batch.Submission;
 import baton.engine.run.SlotPrefetcher;
 import baton.engine.run.SlotTable;
@@ -17,7 +18,7 @@ import java.util.List;
 final class HostPrefetcher {
   static final int REQUESTS_IN_A_GROUP = 16;
 
-  private static final int MAX_COMPANIONS = 4;
+  private static final int MAX_SUCCESSORS = 4;
 
   private final SlotPrefetcher<HostedSlot> residents;
   private final List<HostedSlot> slots = new ArrayList<>();
@@ -29,21 +30,6 @@ final class HostPrefetcher {
 
   HostPrefetcher(SlotPrefetcher<HostedSlot> residents) {
     this.residents = residents;
-  }
-
-  /** The next request for that anchor will most likely use the residents that this one did. */
-  static void noteCompanions(HostedSlot anchor, List<HostedSlot> used) {
-    Residence residence = anchor.residence;
-    if (residence.companions == null) {
-      residence.companions = new int[MAX_COMPANIONS];
-    }
-    int count = 0;
-    for (int i = 0; i < used.size() && count < MAX_COMPANIONS; i++) {
-      if (used.get(i) != anchor && used.get(i).residence != null) {
-        residence.companions[count++] = used.get(i).hash;
-      }
-    }
-    residence.companionCount = count;
   }
 
   void beforeAdmitting(List<Parcel> parcels) {
@@ -73,8 +59,7 @@ final class HostPrefetcher {
     sum += prefetchResidents();
     sum += prefetchRequests(parcels);
     for (int i = 0; i < slots.size(); i++) {
-      HostedSlot slot = slots.get(i);
-      sum += (slot.entity == null ? slot.key : slot.entity.key()).length();
+      sum += slots.get(i).entity instanceof Entity entity ? entity.key().length() : 0;
     }
     slots.clear();
     prefetched = sum;
@@ -106,24 +91,20 @@ final class HostPrefetcher {
     return sum;
   }
 
-  /** The slots are anchors, to which it adds their companions. */
+  /** The slots are anchors, to which it adds the residents that last followed them. */
   private long prefetchResidents() {
-    long sum = 0;
-    for (int i = 0; i < slots.size(); i++) {
-      sum += slots.get(i).residence.companions instanceof int[] hashes ? hashes[0] : 0;
-    }
-    for (int i = 0; i < slots.size(); i++) {
-      Residence anchor = slots.get(i).residence;
-      for (int k = 0; k < anchor.companionCount; k++) {
-        residents.add(anchor.companions[k]);
+    for (int step = 0, from = 0; step < MAX_SUCCESSORS; step++) {
+      for (int end = slots.size(); from < end; from++) {
+        if (slots.get(from).successor instanceof HostedSlot next) {
+          slots.add(next);
+        }
       }
     }
-    slots.addAll(residents.run());
+    long sum = 0;
     for (int i = 0; i < slots.size(); i++) {
-      Residence residence = slots.get(i).residence;
-      sum += residence.useCount + residence.countedBytes + residence.bars.size();
+      HostedSlot slot = slots.get(i);
+      sum += slot.residence.useCount + slot.residence.countedBytes + slot.key.length();
     }
-
     return sum;
   }
 }

@@ -88,6 +88,7 @@ final class HostRun {
   private final List<Need> lacked = new ArrayList<>();
   private long runCount;
   private Parcel parcel;
+  private HostedSlot lastResident;
   private Facts facts;
   private int epoch;
   private boolean hasReadPosition;
@@ -316,6 +317,7 @@ final class HostRun {
     parcel = next;
     facts = given;
     runCount++;
+    lastResident = null;
     touched.clear();
     lacked.clear();
     growth = isSlow ? new Growth(executor, ImposedAborts.maxGrownBytes(facts, roomBytes)) : null;
@@ -496,9 +498,6 @@ final class HostRun {
       record.load(RequestRules.recordOf(call, parcel.join.fingerprint(), parcel.reply, scratch));
     }
     stampAll(batch, record);
-    if (parcel.anchor != null) {
-      HostPrefetcher.noteCompanions(parcel.anchor, touched);
-    }
   }
 
   private void stampAll(HostBatch batch, HostedSlot record) {
@@ -611,7 +610,7 @@ final class HostRun {
       slot = parcel.remote.values.find(type, key);
     }
     if (slot == null) {
-      slot = residents.find(type, key);
+      slot = findResident(type, key);
     }
     if (slot != null && slot.lastRun != runCount) {
       slot.lastRun = runCount;
@@ -619,6 +618,19 @@ final class HostRun {
       unsaved.entering(slot, epoch);
       measureLastTouched();
       touched.add(slot);
+    }
+    return slot;
+  }
+
+  /** Requests of one kind mostly meet their residents in the same order, from their anchor on. */
+  private HostedSlot findResident(EntityType type, String key) {
+    HostedSlot guess = lastResident == null ? parcel.anchor : lastResident.successor;
+    HostedSlot slot = residents.find(type, key, guess);
+    if (slot != null && slot.lastRun != runCount) {
+      if (lastResident != null && slot != guess) {
+        lastResident.successor = slot;
+      }
+      lastResident = slot;
     }
     return slot;
   }

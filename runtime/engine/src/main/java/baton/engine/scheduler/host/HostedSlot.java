@@ -1,7 +1,6 @@
 package baton.engine.scheduler.host;
 
 import baton.abi.EntityType;
-import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.engine.scheduler.wire.Loan;
@@ -28,8 +27,8 @@ final class HostedSlot extends ValueSlot {
   long written;
   long used;
 
-  /** That of its name in a {@link SlotTable}. Luggage has none. */
-  int hash;
+  /** Null, or the resident that the last run which entered this one met next for the first time. */
+  HostedSlot successor;
 
   /** That of a write which its owner does not have yet, or {@link #SAVED}. */
   int unsavedEpoch = SAVED;

@@ -1,5 +1,6 @@
 package baton.engine.scheduler.host;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** A request that has had to wait needs an object. Both have it in their lists. */
@@ -48,7 +49,9 @@ final class ObjectPin {
 
   /** From now on no younger request may change the object, or use it if this one will write it. */
   void bar() {
-    slot.residence.bars.add(this);
+    Residence residence = slot.residence;
+    residence.bars = residence.bars.isEmpty() ? new ArrayList<>(1) : residence.bars;
+    residence.bars.add(this);
   }
 
   void unbar() {

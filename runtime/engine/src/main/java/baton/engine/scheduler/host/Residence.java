@@ -14,8 +14,8 @@ final class Residence {
   /** Of the requests that have had to wait, and need it. */
   final List<ObjectPin> pins = new ArrayList<>(0);
 
-  /** Those of them that are overdue. */
-  final List<ObjectPin> bars = new ArrayList<>(0);
+  /** Those of them that are overdue. Every run looks here, so those with none share one list. */
+  List<ObjectPin> bars = List.of();
 
   // The oldest ages and the strongest demand of the asks that are under way.
   long askedToReadAge = NOBODY;
@@ -88,10 +88,6 @@ final class Residence {
 
   int idleSweeps;
   int countedBytes;
-
-  // For HostPrefetcher: the hashes of the residents that were last used with this anchor.
-  int[] companions;
-  int companionCount;
 
   /** Returns an older, overdue request that keeps this one from that use of the object, or null. */
   Parcel barrierTo(Parcel parcel, boolean writes) {

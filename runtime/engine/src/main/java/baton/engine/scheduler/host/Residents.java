@@ -32,12 +32,6 @@ final class Residents {
   /** By the low bits of their hashes, the objects that are asked for. It spares most look-ups. */
   private final int[] askedCounts = new int[2_048];
 
-  /**
-   * By the low bits of its class, the slot that was last found, or null. The requests of a hot host
-   * mostly use the same few objects, which are thus found without hashing.
-   */
-  private final HostedSlot[] lastFound = new HostedSlot[32];
-
   private long bytes;
   private long useClock;
 
@@ -82,12 +76,20 @@ final class Residents {
 
   /** Returns null unless it is here, at least as a copy. */
   HostedSlot find(EntityType type, String key) {
-    HostedSlot slot = lastFound[placeOf(type)];
-    if (slot == null || !slot.hasName(type, key)) {
-      slot = table.find(type, key);
-      lastFound[placeOf(type)] = slot;
-    }
-    return slot != null && slot.allows(false) ? slot : null;
+    return table.find(type, key) instanceof HostedSlot slot && slot.allows(false) ? slot : null;
+  }
+
+  /**
+   * The same, but it first tries that slot, which may be null, and may have left since it was a
+   * resident. A right guess spares the hashing, and the cache misses of the table.
+   */
+  HostedSlot find(EntityType type, String key, HostedSlot guess) {
+    boolean isRight =
+        guess != null
+            && (guess.access == HostedSlot.Access.EXCLUSIVE
+                || guess.access == HostedSlot.Access.COPY)
+            && guess.hasName(type, key);
+    return isRight ? guess : find(type, key);
   }
 
   /** Returns null unless it is here or wanted. */
@@ -99,7 +101,6 @@ final class Residents {
   HostedSlot open(EntityType type, String key) {
     HostedSlot slot = table.findOrAdd(type, key, HostedSlot::new);
     if (slot.residence == null) {
-      slot.hash = SlotTable.hashOf(type, key);
       slot.residence = new Residence();
     }
     return slot;
@@ -135,8 +136,8 @@ final class Residents {
    * Makes luggage a resident, and returns the slot that then has it. It must have no unsaved write.
    */
   HostedSlot adopt(HostedSlot luggage) {
-    luggage.hash = SlotTable.hashOf(luggage.type, luggage.key);
-    if (table.find(luggage.type, luggage.key, luggage.hash) != null) {
+    int hash = SlotTable.hashOf(luggage.type, luggage.key);
+    if (table.find(luggage.type, luggage.key, hash) != null) {
       luggage.access = HostedSlot.Access.NONE;
       return arrive(
           new Loan(
@@ -151,7 +152,7 @@ final class Residents {
     luggage.access = HostedSlot.Access.EXCLUSIVE;
     luggage.residence = new Residence();
     touch(luggage);
-    recount(table.add(luggage, luggage.hash));
+    recount(table.add(luggage, hash));
     return luggage;
   }
 
@@ -257,11 +258,7 @@ final class Residents {
 
   private void remove(HostedSlot slot) {
     table.remove(slot.type, slot.key);
-    lastFound[placeOf(slot.type)] = null;
-  }
-
-  private int placeOf(EntityType type) {
-    return type.number() & (lastFound.length - 1);
+    slot.successor = null; // Or one that has left could keep a chain of others in memory.
   }
 
   /** A string keeps this hash, which its owner is found by in any case. */
