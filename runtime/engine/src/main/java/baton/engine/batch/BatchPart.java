@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -86,7 +87,16 @@ public record BatchPart(
 
     /** What was added since the last call, which may be nothing at all. */
     public byte[] takePart() {
-      byte[] part = out.size() == headerBytes ? new byte[0] : out.toByteArray();
+      return take(ByteWriter::toByteArray);
+    }
+
+    /** The same, as {@link PartCompression} leaves it. */
+    public byte[] takeCompressedPart() {
+      return take(PartCompression::compress);
+    }
+
+    private byte[] take(Function<ByteWriter, byte[]> encoder) {
+      byte[] part = out.size() == headerBytes ? new byte[0] : encoder.apply(out);
       out.truncate(headerBytes);
       return part;
     }

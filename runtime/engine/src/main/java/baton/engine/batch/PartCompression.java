@@ -30,21 +30,15 @@ public final class PartCompression {
 
   private PartCompression() {}
 
-  /** Returns the same array unless that pays. */
-  public static byte[] compress(byte[] plain) {
-    if (plain.length < MIN_BYTES || plain.length > MAX_BYTES) {
-      return plain;
+  /** Returns the plain bytes unless that pays. */
+  static byte[] compress(ByteWriter plain) {
+    if (plain.size() < MIN_BYTES || plain.size() > MAX_BYTES) {
+      return plain.toByteArray();
     }
     Compressor compressor = takeCompressor();
     try {
-      byte[] frame =
-          compressor.compress(new ByteWriter(plain.length).writeRaw(plain, 0, plain.length));
-      return frame.length >= plain.length
-          ? plain
-          : new ByteWriter(1 + frame.length)
-              .writeByte(COMPRESSED)
-              .writeRaw(frame, 0, frame.length)
-              .array();
+      byte[] compressed = compressor.compress(new byte[] {COMPRESSED}, plain);
+      return compressed.length <= plain.size() ? compressed : plain.toByteArray();
     } finally {
       giveBack(compressor);
     }

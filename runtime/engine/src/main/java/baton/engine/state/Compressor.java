@@ -7,7 +7,6 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -16,8 +15,11 @@ import java.util.List;
  */
 public final class Compressor implements AutoCloseable {
   private static final int LEVEL = 1;
+  private static final int MAX_KEPT_BYTES = 64 << 10;
+  private static final byte[] NO_PREFIX = {};
 
   private final int tableBits;
+  private byte[] keptRoom = {};
   private ZstdCompressCtx compressing;
   private ZstdDecompressCtx decompressing;
 
@@ -31,16 +33,24 @@ public final class Compressor implements AutoCloseable {
   }
 
   public byte[] compress(ByteWriter changes) {
+    return compress(NO_PREFIX, changes);
+  }
+
+  /** The result begins with those bytes. */
+  public byte[] compress(byte[] prefix, ByteWriter changes) {
     if (compressing == null) {
       compressing = new ZstdCompressCtx().setLevel(LEVEL).setHashLog(tableBits);
     }
     int size = changes.size();
-    ByteWriter out = new ByteWriter(Integer.BYTES + (int) Zstd.compressBound(size)).writeInt(size);
-    byte[] room = out.array();
-    int frameBytes =
-        compressing.compressByteArray(
-            room, out.size(), room.length - out.size(), changes.array(), 0, size);
-    return Arrays.copyOf(room, out.size() + frameBytes);
+    int roomBytes = (int) Zstd.compressBound(size);
+    byte[] room = roomBytes <= keptRoom.length ? keptRoom : new byte[roomBytes];
+    keptRoom = room.length <= MAX_KEPT_BYTES ? room : keptRoom;
+    int frameBytes = compressing.compressByteArray(room, 0, roomBytes, changes.array(), 0, size);
+    return new ByteWriter(prefix.length + Integer.BYTES + frameBytes)
+        .writeRaw(prefix, 0, prefix.length)
+        .writeInt(size)
+        .writeRaw(room, 0, frameBytes)
+        .array();
   }
 
   /** Throws {@link MalformedBytes} at anything that {@link #compress} did not return. */

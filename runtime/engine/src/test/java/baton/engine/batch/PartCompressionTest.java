@@ -15,7 +15,7 @@ class PartCompressionTest {
     }
     byte[] plain = writer.takePart();
 
-    byte[] compressed = PartCompression.compress(plain);
+    byte[] compressed = PartCompression.compress(new ByteWriter().writeRaw(plain, 0, plain.length));
 
     assertThat(compressed).hasSizeLessThan(plain.length / 2);
     assertThat(PartCompression.plainBytesOf(compressed)).isEqualTo(plain.length);

@@ -4,6 +4,7 @@ import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Platform;
 import baton.engine.waits.StageTimes;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,7 +14,7 @@ import java.util.function.Supplier;
 public final class Telemetry {
   private final Platform platform;
   private final long minReportedDelayMillis;
-  private final Map<String, Long> counters = new TreeMap<>();
+  private final Map<String, Long> counters = new HashMap<>();
   private final StageTimes times = new StageTimes();
   private final PauseTimeline pause;
 

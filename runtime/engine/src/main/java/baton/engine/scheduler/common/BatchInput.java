@@ -3,7 +3,6 @@ package baton.engine.scheduler.common;
 import baton.abi.EntityType;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.OutcomeDigest;
-import baton.engine.batch.PartCompression;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.scheduler.wire.KeyTypes;
@@ -56,7 +55,6 @@ public final class BatchInput {
   }
 
   public BatchReport close(BatchSources sources) {
-    return new BatchReport(
-        firstPosition, sources.toArray(), PartCompression.compress(part.takePart()), digest);
+    return new BatchReport(firstPosition, sources.toArray(), part.takeCompressedPart(), digest);
   }
 }

@@ -27,7 +27,7 @@ public final class HostBatch {
   /** Whether it takes its requests from {@link Cohorts}. */
   final boolean isCohort;
 
-  final List<Parcel> finished = new ArrayList<>();
+  final List<Parcel> finished;
 
   /** The residents that its logged calls used. Only their names may be read by another thread. */
   final List<HostedSlot> keys = new ArrayList<>();
@@ -35,7 +35,7 @@ public final class HostBatch {
   /** Once it is closed, the indexes of the {@link #keys} that it may have written. */
   final BitSet writtenKeys = new BitSet();
 
-  final HostedWrites writes = new HostedWrites();
+  final HostedWrites writes;
 
   /** How many of its positions have been used. */
   int usedCount;
@@ -72,6 +72,8 @@ public final class HostBatch {
 
   private HostBatch(int size, Parcel member, boolean isReserving, boolean isCohort) {
     this.size = size;
+    finished = new ArrayList<>(size);
+    writes = new HostedWrites(size);
     this.member = member;
     isAlone = member != null;
     this.isReserving = isReserving;

@@ -12,9 +12,11 @@ import java.util.List;
 
 /** What the calls of one {@link HostBatch} wrote, for its digest. */
 final class HostedWrites {
+  private static final int USUAL_WRITES = 6;
+
   // The writes that the undo log told of, and what each added. Only the slots' names are read.
-  private final List<HostedSlot> followed = new ArrayList<>();
-  private final LongArrayList followedDigests = new LongArrayList();
+  private final List<HostedSlot> followed;
+  private final LongArrayList followedDigests;
 
   private final List<EntityChange> changes = new ArrayList<>();
 
@@ -23,6 +25,11 @@ final class HostedWrites {
 
   /** The names of the entities that the digest leaves out, or null if there are none. */
   private SlotTable<ValueSlot> undigested;
+
+  HostedWrites(int callCount) {
+    followed = new ArrayList<>(USUAL_WRITES * callCount);
+    followedDigests = new LongArrayList(USUAL_WRITES * callCount);
+  }
 
   void addFollowed(HostedSlot slot, long digest) {
     followed.add(slot);
