@@ -69,7 +69,6 @@ public final class Worker {
   private final VersionRaiser versionRaiser;
   private final StatusBuilder statusBuilder;
   private final RoleStateMachine roles;
-  private final FailoverDrill drill;
   private final Periodic leaveReminder;
   private final List<Runnable> leaveCallbacks = new ArrayList<>();
 
@@ -132,7 +131,6 @@ public final class Worker {
             programListener);
     statusBuilder = new StatusBuilder(clock, telemetry, admission, localStore);
     roles = new RoleStateMachine(services, deployer, statusBuilder::ended);
-    drill = new FailoverDrill(services);
     leaveReminder = new Periodic(clock);
   }
 
@@ -152,7 +150,6 @@ public final class Worker {
     versionRaiser.tick(
         roles.generation().filter(Generation::isServing).map(Generation::roster),
         settings.current().membership());
-    roles.generation().filter(Generation::isServing).ifPresent(drill::tick);
     advanceLeaving();
   }
 

@@ -47,8 +47,7 @@ public final class FaultSimulation {
           "deposits",
           "runs_ahead",
           "direct_joins",
-          "early_snapshots",
-          "drilled_calls");
+          "early_snapshots");
 
   private final long seed;
   private final List<Program> releases;
@@ -146,18 +145,13 @@ public final class FaultSimulation {
   }
 
   /**
-   * Before {@link #run}: lets the heuristics, the early snapshots and the drill set in at once,
-   * which otherwise takes far more load than a seed has.
+   * Before {@link #run}: lets the heuristics and the early snapshots set in at once, which
+   * otherwise takes far more load than a seed has.
    */
   public void makeEager(Function<SplittableRandom, Map<String, String>> schedulerConstants) {
     SplittableRandom random = new SplittableRandom(~seed).split();
     cluster.schedulerConstants = schedulerConstants.apply(random);
-    cluster.settings =
-        cluster
-            .settings
-            .with("snapshotRequests", 1 << random.nextInt(4))
-            .with("drillAfterMillis", 0)
-            .with("maxDrillRuns", 2);
+    cluster.settings = cluster.settings.with("snapshotRequests", 1 << random.nextInt(4));
     EAGER_PATHS.stream().filter(_ -> random.nextBoolean()).forEach(aimedPaths::add);
     if (random.nextBoolean()) {
       cluster.settings =
@@ -201,7 +195,6 @@ public final class FaultSimulation {
     require(
         eventLoop.counters.getOrDefault("replays_over_budget", 0L) == 0,
         "a replay held more than its budget");
-    require(!eventLoop.counters.containsKey("drill_failed"), "a drill failed");
     return eventLoop.counters;
   }
 

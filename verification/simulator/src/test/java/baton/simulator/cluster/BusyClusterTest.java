@@ -8,11 +8,8 @@ import baton.engine.batch.Submission;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.wire.PeerMessage;
-import baton.engine.replay.ReplayDrill;
 import baton.engine.waits.PauseStage;
-import baton.steps.Runner;
 import baton.steps.program.Program;
-import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -53,41 +50,6 @@ class BusyClusterTest {
 
     assertThat(total("caught_up")).isOne();
     assertThat(total(PauseStage.DETECTION.counter())).isBetween(400L, 650L);
-  }
-
-  @Test
-  void eachWorkerDrillsOnlyOnce() {
-    serveFor(25 * SECOND);
-    long drilledCount = total("drilled_calls");
-    eventLoop.runFor(15 * SECOND);
-
-    assertThat(cluster.processes())
-        .allMatch(process -> process.worker.status().counters().get("drilled_calls") > 0);
-    assertThat(total("drilled_calls")).isEqualTo(drilledCount);
-  }
-
-  @Test
-  void anExceptionInADrillEndsOnlyThatDrill() {
-    programs.set(0, new InterceptedProgram(programs.getFirst(), BusyClusterTest::failInADrill));
-    serveFor(25 * SECOND);
-    long ranCount = total("transactions");
-    eventLoop.runFor(15 * SECOND);
-
-    assertThat(total("drill_failed")).isEqualTo(4);
-    assertThat(total("claim_won")).isOne();
-    assertThat(total("transactions")).isGreaterThan(ranCount + 2_900);
-  }
-
-  private static Object failInADrill(Runner runner, Method method, Object[] arguments)
-      throws ReflectiveOperationException {
-    if (StackWalker.getInstance()
-        .walk(
-            peerMessages ->
-                peerMessages.anyMatch(
-                    it -> it.getClassName().equals(ReplayDrill.class.getName())))) {
-      throw new IllegalStateException("planted");
-    }
-    return method.invoke(runner, arguments);
   }
 
   @Test

@@ -54,6 +54,5 @@ public enum LifecycleEvent {
   LOG_TROUBLE,
   SPOOL_CLOSED,
   BAD_FRAME,
-  OUTDATED_CODE,
-  DRILL_FAILED
+  OUTDATED_CODE
 }

@@ -4,12 +4,7 @@ import baton.engine.settings.RangeCheck;
 import baton.steps.Help;
 import baton.steps.Range;
 
-/**
- * How a worker's process uses its threads and connections, and what it reports.
- *
- * @param drillAfterMillis a worker drills a failover once its cluster has been busy for this long
- * @param maxDrillRuns the most times that it then goes through the same batches
- */
+/** How a worker's process uses its threads and connections, and what it reports. */
 public record ProcessSettings(
     @Help(
             "The most effects of one class that a worker has posted, and has no response to "
@@ -33,18 +28,14 @@ public record ProcessSettings(
             "The longest that a quiet worker rehearses, after a start or a deploy, so that its code "
                 + "is compiled before the load comes. Zero turns rehearsals off.")
         @Range(min = 0, max = 3_600)
-        int rehearsalSeconds,
-    @Range(min = 0, max = 20_000) int drillAfterMillis,
-    @Range(min = 1) int maxDrillRuns) {
+        int rehearsalSeconds) {
   public static final ProcessSettings DEFAULT =
       new ProcessSettings(
           /* maxEffectsInFlight= */ 256,
           /* frameMicros= */ 250,
           /* delayMillis= */ 250,
           /* replayOnAnyJdk= */ false,
-          /* rehearsalSeconds= */ 75,
-          /* drillAfterMillis= */ 10_000,
-          /* maxDrillRuns= */ 64);
+          /* rehearsalSeconds= */ 75);
 
   public ProcessSettings {
     RangeCheck.require(
@@ -53,8 +44,6 @@ public record ProcessSettings(
         frameMicros,
         delayMillis,
         replayOnAnyJdk,
-        rehearsalSeconds,
-        drillAfterMillis,
-        maxDrillRuns);
+        rehearsalSeconds);
   }
 }

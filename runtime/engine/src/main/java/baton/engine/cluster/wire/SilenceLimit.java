@@ -45,7 +45,7 @@ public final class SilenceLimit {
     }
   }
 
-  public boolean hasBeenBusyFor(long millis) {
+  private boolean hasBeenBusyFor(long millis) {
     return busyMillis >= millis;
   }
 
