@@ -9,9 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
-/** A call whose strings can be replaced. Its numbers, and the sizes of its lists, stay. */
+/** A call whose strings and integers can be replaced. The sizes of its lists stay. */
 final class CallPattern {
-  /** What a string is replaced by. */
+  /** What a string or an integer is replaced by. */
   sealed interface Slot {}
 
   record Fixed(String text) implements Slot {}
@@ -22,12 +22,15 @@ final class CallPattern {
   /** The key of any entity of that class. */
   record KeyOf(String typeName) implements Slot {}
 
+  /** Any of that many integers. */
+  record Integers(int first, int count) implements Slot {}
+
   private final ScriptedCall model;
 
-  /** The JSON before each string of the arguments, and after the last. */
+  /** The JSON before each slot of the arguments, and after the last. */
   private final List<String> literals;
 
-  /** The target's key, if there is one, and then the strings of the arguments. */
+  /** The target's key, if there is one, and then the slots of the arguments. */
   private final List<Slot> slots;
 
   private CallPattern(ScriptedCall model, List<String> literals, List<Slot> slots) {
@@ -46,11 +49,15 @@ final class CallPattern {
     int from = 0;
     try (JsonParser json = Catalogue.JSON.createParser(call.arguments().toCharArray())) {
       while (json.nextToken() != null) {
-        if (json.currentToken() == JsonToken.VALUE_STRING) {
+        boolean isInteger =
+            json.currentToken() == JsonToken.VALUE_NUMBER_INT
+                && json.getNumberType() == JsonParser.NumberType.INT;
+        if (isInteger || json.currentToken() == JsonToken.VALUE_STRING) {
           int start = (int) json.currentTokenLocation().getCharOffset();
           literals.add(call.arguments().substring(from, start));
-          slots.add(new Fixed(json.getText()));
-          from = (int) json.currentLocation().getCharOffset();
+          String text = json.getText();
+          slots.add(isInteger ? new Integers(json.getIntValue(), 1) : new Fixed(text));
+          from = isInteger ? start + text.length() : (int) json.currentLocation().getCharOffset();
         }
       }
     } catch (IOException malformed) {
@@ -84,7 +91,12 @@ final class CallPattern {
     String key = model.key() == null ? null : texts.get(next++);
     StringBuilder arguments = new StringBuilder(literals.getFirst());
     for (String literal : literals.subList(1, literals.size())) {
-      ScriptedCall.appendQuoted(texts.get(next++), arguments);
+      if (slots.get(next) instanceof Integers) {
+        arguments.append(texts.get(next));
+      } else {
+        ScriptedCall.appendQuoted(texts.get(next), arguments);
+      }
+      next++;
       arguments.append(literal);
     }
     return new ScriptedCall(model.className(), key, model.methodName(), arguments.toString());

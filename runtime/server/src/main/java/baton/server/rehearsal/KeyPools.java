@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 
 /** For each entity class, some keys that exist, and a guess at how many do. */
 final class KeyPools {
@@ -15,12 +16,24 @@ final class KeyPools {
   private final Random random;
   private final Map<String, List<String>> keysByType = new HashMap<>();
   private final Map<String, Long> countsByType = new HashMap<>();
+  private Set<String> closedTypes = Set.of();
 
   KeyPools(Random random) {
     this.random = random;
   }
 
+  /**
+   * From now on, only the classes that have no keys yet get any. A made-up entity often lacks its
+   * companions, such as an event its sections, so a real one is better.
+   */
+  void closeKnownTypes() {
+    closedTypes = Set.copyOf(keysByType.keySet());
+  }
+
   void add(StateSampler.Keys keys) {
+    if (closedTypes.contains(keys.typeName())) {
+      return;
+    }
     countsByType.merge(keys.typeName(), keys.count(), Long::sum);
     for (String key : keys.some()) {
       List<String> pool = keysByType.computeIfAbsent(keys.typeName(), _ -> new ArrayList<>());
@@ -30,8 +43,12 @@ final class KeyPools {
     }
   }
 
-  List<String> typeNames() {
-    return List.copyOf(keysByType.keySet());
+  /** A slot for the keys of any class, or that one if no key is known. */
+  Slot anyKeyOr(Slot otherwise) {
+    List<String> typeNames = List.copyOf(keysByType.keySet());
+    return typeNames.isEmpty()
+        ? otherwise
+        : new CallPattern.KeyOf(typeNames.get(random.nextInt(typeNames.size())));
   }
 
   /** Empty if none is known. */
@@ -47,6 +64,8 @@ final class KeyPools {
   String textFor(Slot slot) {
     return switch (slot) {
       case CallPattern.Fixed(String text) -> text;
+      case CallPattern.Integers(int first, int count) ->
+          Long.toString((long) first + random.nextInt(count));
       case CallPattern.Fresh _ -> freshText();
       case CallPattern.KeyOf(String typeName) ->
           keysOf(typeName).get(random.nextInt(keysOf(typeName).size()));

@@ -1,5 +1,6 @@
 package baton.server.rehearsal;
 
+import baton.engine.state.StateKey;
 import baton.review.differential.ArgumentGenerator;
 import baton.server.rehearsal.CallPattern.Slot;
 import baton.server.rehearsal.ScratchState.Trial;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /**
  * Finds patterns whose calls get far into their workflows, by trying them.
@@ -24,7 +26,12 @@ final class PatternSearch {
   private static final List<Integer> SMALL_NUMBERS = List.of(0, 1, 1, 2, 3, 4);
   private static final List<Integer> LARGE_NUMBERS = List.of(10, 100, 1_000, 100_000);
   private static final int PATTERNS_OF_A_PATH = 3;
-  private static final int MAX_RUNS_OF_A_PATTERN = 12;
+  private static final int MAX_RUNS_OF_A_PATTERN = 24;
+
+  /** The sizes that are tried for a range of integers that select entities. */
+  private static final List<Integer> RANGE_SIZES = List.of(1_000, 100, 10, 2);
+
+  private static final int RUNS_OF_A_RANGE = 6;
 
   /** More changes than this make a call no likelier to be the busy one. */
   private static final int MAX_COUNTED_CHANGES = 5;
@@ -63,16 +70,15 @@ final class PatternSearch {
         CallPattern.of(
             new ScriptedCall(
                 workflow.owner().getSimpleName(), key, workflow.method().getName(), json));
-    // A string may be only a part of a key, which no run gives away.
-    List<String> types = pools.typeNames();
+    // A workflow that creates what it does not find would otherwise never find anything.
     for (int i = 0; i < pattern.slots().size(); i++) {
-      if (!types.isEmpty() && random.nextInt(3) == 0) {
-        pattern = pattern.with(i, new CallPattern.KeyOf(types.get(random.nextInt(types.size()))));
+      if (pattern.slots().get(i) instanceof CallPattern.Fixed fixed && random.nextInt(3) == 0) {
+        pattern = pattern.with(i, pools.anyKeyOr(fixed));
       }
     }
     fit(pattern)
         .filter(run -> countsByPath.merge(run.path(), 1, Integer::sum) <= PATTERNS_OF_A_PATH)
-        .ifPresent(run -> generated.add(keep(run)));
+        .ifPresent(run -> generated.add(keep(widened(run))));
   }
 
   /** A pattern for calls like that one: with other keys if they commit too, and else as it is. */
@@ -83,7 +89,7 @@ final class PatternSearch {
 
   /** Runs that very call, for what it stores. */
   void load(ScriptedCall call) {
-    run(CallPattern.of(call)).ifPresent(this::keep);
+    state.runLoading(call, pools.freshText()).ifPresent(this::apply);
   }
 
   private record Run(CallPattern pattern, List<String> texts, Trial trial) {
@@ -119,15 +125,62 @@ final class PatternSearch {
 
   private CallPattern corrected(Run run) {
     CallPattern pattern = run.pattern;
+    List<Use> uses = run.trial.uses();
+    String missingKey =
+        run.trial.hasCommitted() || uses.isEmpty() || uses.getLast().existed()
+            ? ""
+            : uses.getLast().key().key();
     for (int i = 0; i < run.texts.size(); i++) {
       String text = run.texts.get(i);
-      Optional<Use> first =
-          run.trial.uses().stream().filter(use -> use.key().key().equals(text)).findFirst();
-      if (first.isPresent()) {
-        pattern = pattern.with(i, slotFor(first.get(), pattern.slots().get(i)));
+      Slot slot = pattern.slots().get(i);
+      Optional<Use> first = uses.stream().filter(use -> use.key().key().equals(text)).findFirst();
+      if (slot instanceof CallPattern.Integers || text.isEmpty()) {
+        continue;
+      } else if (first.isPresent()) {
+        pattern = pattern.with(i, slotFor(first.get(), slot));
+      } else if (missingKey.contains(text)) {
+        pattern = pattern.with(i, pools.anyKeyOr(slot)); // Such a key often has another in it.
       }
     }
     return pattern;
+  }
+
+  /** With a range for each integer that selects an entity, or all calls would meet there. */
+  private Run widened(Run run) {
+    CallPattern pattern = run.pattern;
+    for (int i = 0; i < run.texts.size() && run.trial.hasCommitted(); i++) {
+      if (pattern.slots().get(i) instanceof CallPattern.Integers(int value, int _)
+          && selectsAnEntity(run, i, value + 1L)) {
+        CallPattern narrow = pattern;
+        int index = i;
+        pattern =
+            RANGE_SIZES.stream()
+                .map(size -> narrow.with(index, new CallPattern.Integers(value, size)))
+                .filter(this::alwaysCommits)
+                .findFirst()
+                .orElse(narrow);
+      }
+    }
+    return new Run(pattern, run.texts, run.trial);
+  }
+
+  private boolean selectsAnEntity(Run run, int index, long otherValue) {
+    List<String> texts = new ArrayList<>(run.texts);
+    texts.set(index, Long.toString(otherValue));
+    return state
+        .run(run.pattern.call(texts), pools.freshText())
+        .filter(other -> !existingKeysIn(other).equals(existingKeysIn(run.trial)))
+        .isPresent();
+  }
+
+  private static List<StateKey> existingKeysIn(Trial trial) {
+    return trial.uses().stream().filter(Use::existed).map(Use::key).toList();
+  }
+
+  private boolean alwaysCommits(CallPattern pattern) {
+    return Stream.generate(() -> run(pattern))
+        .limit(RUNS_OF_A_RANGE)
+        .allMatch(run -> run.isPresent() && run.get().trial.hasCommitted());
   }
 
   private Slot slotFor(Use use, Slot present) {
@@ -138,17 +191,19 @@ final class PatternSearch {
     return pools.keysOf(typeName).isEmpty() ? present : new CallPattern.KeyOf(typeName);
   }
 
-  private Found keep(Run run) {
-    state.apply(run.trial);
-    int changeCount = 0;
-    for (Use use : run.trial.uses()) {
-      if (use.existed() && use.isChanged()) {
-        changeCount++;
-      } else if (use.isChanged()) {
+  private void apply(Trial trial) {
+    state.apply(trial);
+    for (Use use : trial.uses()) {
+      if (use.isChanged() && !use.existed()) {
         pools.add(new StateSampler.Keys(use.key().typeName(), 1, List.of(use.key().key())));
       }
     }
-    int counted = Math.min(changeCount, MAX_COUNTED_CHANGES);
+  }
+
+  private Found keep(Run run) {
+    apply(run.trial);
+    long changeCount = run.trial.uses().stream().filter(use -> use.existed() && use.isChanged()).count();
+    int counted = (int) Math.min(changeCount, MAX_COUNTED_CHANGES);
     return new Found(run.pattern, run.trial.hasCommitted() ? 4 + 8 * counted * counted : 1);
   }
 

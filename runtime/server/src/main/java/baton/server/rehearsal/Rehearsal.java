@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -40,9 +41,9 @@ public final class Rehearsal {
   private static final int ROUNDS_FOR_A_FAILOVER = 4;
 
   /** It ends once the compiler has worked for less than this share of some rounds in a row. */
-  private static final double SETTLED_SHARE = 0.15;
+  private static final double SETTLED_SHARE = 0.35;
 
-  private static final int SETTLED_ROUND_COUNT = 2;
+  private static final int SETTLED_ROUND_COUNT = 3;
   private static final int MAX_SILENT_ROUNDS = 4;
 
   /**
@@ -189,7 +190,7 @@ public final class Rehearsal {
         && System.nanoTime() - startNanos < StateSampler.LONGEST_SCAN.toNanos()
         && mayGoOn.getAsBoolean());
     List<byte[]> recentCalls = worker.recentCalls();
-    return new ScriptWriter(program, new ScratchState(program, stores::read), keys.items(), mayGoOn)
+    return new ScriptWriter(program, new ScratchState(program, stores::read), keys.items(), ScriptWriter.Effort.USUAL, new Random(), mayGoOn)
         .write(samples, recentCalls);
   }
 }

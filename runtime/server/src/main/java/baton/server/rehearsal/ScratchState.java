@@ -73,6 +73,7 @@ final class ScratchState implements Host {
   private final Map<StateKey, UsedCell> cells = new LinkedHashMap<>();
   private long sizeBytes;
   private String requestId;
+  private int maxEntityCount;
 
   ScratchState(Program program, Function<StateKey, Optional<byte[]>> real) {
     this.program = program;
@@ -86,6 +87,16 @@ final class ScratchState implements Host {
 
   /** Empty if the call does not fit its workflow, or is too large for a rehearsal. */
   Optional<Trial> run(ScriptedCall call, String newId) {
+    return run(call, newId, MAX_ENTITIES_OF_A_CALL);
+  }
+
+  /** The same for a call that may be bulk work. */
+  Optional<Trial> runLoading(ScriptedCall call, String newId) {
+    return run(call, newId, LIMITS.calls());
+  }
+
+  private Optional<Trial> run(ScriptedCall call, String newId, int maxCount) {
+    maxEntityCount = maxCount;
     cells.clear();
     requestId = newId;
     try {
@@ -183,7 +194,7 @@ final class ScratchState implements Host {
   @Override
   public UsedCell enter(EntityType type, String key) {
     StateKey name = new StateKey(type.name(), key);
-    if (!cells.containsKey(name) && cells.size() < MAX_ENTITIES_OF_A_CALL) {
+    if (!cells.containsKey(name) && cells.size() < maxEntityCount) {
       UsedCell cell = new UsedCell(type, key);
       cell.before = valueOf(name).orElse(null);
       cell.entity = cell.before == null ? null : runner.decode(type, key, cell.before);

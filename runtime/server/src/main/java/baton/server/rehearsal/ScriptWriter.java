@@ -20,10 +20,16 @@ import java.util.function.BooleanSupplier;
  * so learns which entities the script's cluster must begin with.
  */
 final class ScriptWriter {
-  private static final int CALL_COUNT = 40_000;
+  /**
+   * How much goes into a script.
+   *
+   * @param longestStage for each of: the loading, each of three searches, and the calls
+   */
+  record Effort(int callCount, Duration longestStage) {
+    static final Effort USUAL = new Effort(40_000, Duration.ofSeconds(8));
+  }
+
   private static final int TRIES_OF_A_WORKFLOW = 150;
-  private static final Duration LONGEST_SEARCH = Duration.ofSeconds(5);
-  private static final Duration LONGEST_WRITING = Duration.ofSeconds(10);
   private static final int CALLS_FOR_AN_ABORT = 20;
 
   // The rarest class among a call's keys is the one that its callers meet at. One key of it is hot,
@@ -35,26 +41,31 @@ final class ScriptWriter {
 
   private final Program program;
   private final BooleanSupplier mayGoOn;
-  private final Random random = new Random();
-  private final KeyPools pools = new KeyPools(random);
+  private final Effort effort;
+  private final Random random;
+  private final KeyPools pools;
   private final ScratchState state;
   private final PatternSearch search;
   private final List<ScriptedCall> calls = new ArrayList<>();
 
   /** Once {@code mayGoOn} is false, it soon ends with a script that is of no use. */
   ScriptWriter(
-      Program program, ScratchState state, List<StateSampler.Keys> keys, BooleanSupplier mayGoOn) {
+      Program program, ScratchState state, List<StateSampler.Keys> keys, Effort effort, Random random, BooleanSupplier mayGoOn) {
     this.program = program;
     this.state = state;
     this.mayGoOn = mayGoOn;
+    this.effort = effort;
+    this.random = random;
+    pools = new KeyPools(random);
     keys.forEach(pools::add);
     search = new PatternSearch(state, pools, random);
   }
 
   /** The operator's samples, recent calls and generated ones have shares of 8, 2 and 1. */
   Script write(SampleRequests samples, List<byte[]> recentCalls) {
-    BooleanSupplier mayLoad = within(LONGEST_WRITING);
+    BooleanSupplier mayLoad = beginStage();
     samples.loads().stream().takeWhile(_ -> mayLoad.getAsBoolean()).forEach(search::load);
+    pools.closeKnownTypes();
     List<Found> sampled = patternsLike(samples.calls());
     List<Found> recent = patternsLike(recentCalls.stream().map(this::decode).toList());
     List<Found> generated = generate();
@@ -84,7 +95,7 @@ final class ScriptWriter {
   }
 
   private List<Found> patternsLike(List<ScriptedCall> models) {
-    BooleanSupplier maySearch = within(LONGEST_SEARCH);
+    BooleanSupplier maySearch = beginStage();
     return models.stream()
         .takeWhile(_ -> maySearch.getAsBoolean())
         .map(search::tryLike)
@@ -93,7 +104,7 @@ final class ScriptWriter {
   }
 
   private List<Found> generate() {
-    BooleanSupplier maySearch = within(LONGEST_SEARCH);
+    BooleanSupplier maySearch = beginStage();
     for (int pass = 0; pass < TRIES_OF_A_WORKFLOW; pass++) {
       for (Endpoint workflow : program.catalogue().workflows()) {
         if (maySearch.getAsBoolean()) {
@@ -105,10 +116,10 @@ final class ScriptWriter {
   }
 
   private void addCalls(Lottery<CallPattern> patterns) {
-    BooleanSupplier mayWrite = within(LONGEST_WRITING);
+    BooleanSupplier mayWrite = beginStage();
     int abortCount = 0;
     // Where nearly all calls abort, so will those of the script.
-    for (int tries = 0; calls.size() < CALL_COUNT && mayWrite.getAsBoolean(); tries++) {
+    for (int tries = 0; calls.size() < effort.callCount && mayWrite.getAsBoolean(); tries++) {
       ScriptedCall call = callOf(patterns.draw());
       if (state.run(call, pools.freshText()).orElse(null) instanceof ScratchState.Trial trial
           && (trial.hasCommitted() || abortCount <= tries / CALLS_FOR_AN_ABORT)) {
@@ -139,10 +150,10 @@ final class ScriptWriter {
         .orElse(null);
   }
 
-  private BooleanSupplier within(Duration time) {
+  private BooleanSupplier beginStage() {
     long startNanos = System.nanoTime();
     return () ->
-        System.nanoTime() - startNanos < time.toNanos()
+        System.nanoTime() - startNanos < effort.longestStage.toNanos()
             && !state.isFull()
             && mayGoOn.getAsBoolean();
   }
