@@ -202,7 +202,8 @@ final class PatternSearch {
 
   private Found keep(Run run) {
     apply(run.trial);
-    long changeCount = run.trial.uses().stream().filter(use -> use.existed() && use.isChanged()).count();
+    long changeCount =
+        run.trial.uses().stream().filter(use -> use.existed() && use.isChanged()).count();
     int counted = (int) Math.min(changeCount, MAX_COUNTED_CHANGES);
     return new Found(run.pattern, run.trial.hasCommitted() ? 4 + 8 * counted * counted : 1);
   }

@@ -12,7 +12,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -53,33 +52,26 @@ public final class Rehearsal {
   private record Subject(Program program, BitSet storedKinds) {}
 
   private final RunningWorker worker;
-  private final Path folder;
-  private final SampleRequests samples;
-  private final Duration longest;
+  private final RehearsalSettings settings;
   private final QuietWatch quiet;
   private final CompilationMXBean jit = ManagementFactory.getCompilationMXBean();
   private Subject rehearsed;
 
-  private Rehearsal(RunningWorker worker, Path folder, SampleRequests samples, Duration longest) {
+  private Rehearsal(RunningWorker worker, RehearsalSettings settings) {
     this.worker = worker;
-    this.folder = folder;
-    this.samples = samples;
-    this.longest = longest;
+    this.settings = settings;
     quiet = new QuietWatch(worker);
   }
 
   /**
-   * Deletes what an earlier process left in that folder, and then starts a thread, unless the time
+   * Deletes what an earlier process left in the folder, and then starts a thread, unless the time
    * is zero or the heap is too small.
    */
-  public static void start(
-      RunningWorker worker, Path folder, SampleRequests samples, Duration longest)
-      throws IOException {
-    ScratchCluster.deleteTree(folder);
-    if (longest.isPositive() && Runtime.getRuntime().maxMemory() >= MIN_FREE_HEAP_BYTES) {
-      Thread thread =
-          new RunnerThread(
-              "rehearsal", () -> new Rehearsal(worker, folder, samples, longest).run());
+  public static void start(RunningWorker worker, RehearsalSettings settings) throws IOException {
+    ScratchCluster.deleteTree(settings.folder());
+    if (settings.longest().isPositive()
+        && Runtime.getRuntime().maxMemory() >= MIN_FREE_HEAP_BYTES) {
+      Thread thread = new RunnerThread("rehearsal", () -> new Rehearsal(worker, settings).run());
       thread.setDaemon(true);
       thread.start();
     }
@@ -143,7 +135,8 @@ public final class Rehearsal {
             .mapToLong(MemoryUsage::getUsed)
             .sum();
     return Runtime.getRuntime().maxMemory() - liveBytes >= MIN_FREE_HEAP_BYTES
-        && folder.toAbsolutePath().getParent().toFile().getUsableSpace() >= MIN_FREE_DISK_BYTES;
+        && settings.folder().toAbsolutePath().getParent().toFile().getUsableSpace()
+            >= MIN_FREE_DISK_BYTES;
   }
 
   /** Returns false if it was disturbed. */
@@ -163,7 +156,8 @@ public final class Rehearsal {
     long callCount = 0;
     for (int number = 1, settledCount = 0; isUndisturbed.getAsBoolean(); number++) {
       Duration time = Duration.ofNanos(System.nanoTime() - startNanos);
-      if (settledCount == SETTLED_ROUND_COUNT || (callCount > 0 && time.compareTo(longest) >= 0)) {
+      if (settledCount == SETTLED_ROUND_COUNT
+          || (callCount > 0 && time.compareTo(settings.longest()) >= 0)) {
         LOG.info("warm: rehearsed {} calls in {} s", callCount, time.toSeconds());
         return true;
       } else if (callCount == 0 && number > MAX_SILENT_ROUNDS) {
@@ -172,7 +166,7 @@ public final class Rehearsal {
       long roundNanos = System.nanoTime();
       long compiledMillis = jit.getTotalCompilationTime();
       boolean hasFailover = number % ROUNDS_FOR_A_FAILOVER == 2;
-      callCount += new Round(folder, isUndisturbed).play(program, script, hasFailover);
+      callCount += new Round(settings, isUndisturbed).play(program, script, hasFailover);
       double share =
           (jit.getTotalCompilationTime() - compiledMillis) * 1e6 / (System.nanoTime() - roundNanos);
       settledCount = share < SETTLED_SHARE && callCount > 0 ? settledCount + 1 : 0;
@@ -190,7 +184,13 @@ public final class Rehearsal {
         && System.nanoTime() - startNanos < StateSampler.LONGEST_SCAN.toNanos()
         && mayGoOn.getAsBoolean());
     List<byte[]> recentCalls = worker.recentCalls();
-    return new ScriptWriter(program, new ScratchState(program, stores::read), keys.items(), ScriptWriter.Effort.USUAL, new Random(), mayGoOn)
-        .write(samples, recentCalls);
+    return new ScriptWriter(
+            program,
+            new ScratchState(program, stores::read),
+            keys.items(),
+            ScriptWriter.Effort.USUAL,
+            new Random(),
+            mayGoOn)
+        .write(settings.samples(), recentCalls);
   }
 }

@@ -2,7 +2,6 @@ package baton.server.rehearsal;
 
 import baton.steps.program.Program;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -25,9 +24,9 @@ final class Round {
   private final Random random = new Random();
 
   /** It ends early once {@code isAllowed} is false. */
-  Round(Path folder, BooleanSupplier isAllowed) {
+  Round(RehearsalSettings settings, BooleanSupplier isAllowed) {
     this.isAllowed = isAllowed;
-    cluster = new ScratchCluster(folder);
+    cluster = new ScratchCluster(settings);
   }
 
   /** Returns how many calls were answered. No thread or file of it is left by then. */

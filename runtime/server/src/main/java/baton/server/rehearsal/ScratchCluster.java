@@ -41,7 +41,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -79,14 +78,15 @@ final class ScratchCluster {
 
   private record Member(RunningWorker worker, HashDisk disk, HttpServer http) {}
 
+  private final RehearsalSettings settings;
   private final Path folder;
   private final String token = UUID.randomUUID().toString();
   private final MemoryLog log = new MemoryLog();
   private final List<Member> members = new CopyOnWriteArrayList<>();
 
-  /** The folder is its own, and is deleted when it stops. */
-  ScratchCluster(Path folder) {
-    this.folder = folder;
+  ScratchCluster(RehearsalSettings settings) {
+    this.settings = settings;
+    folder = settings.folder();
   }
 
   /** It must be {@linkplain #stop stopped} afterwards, even if this fails. */
@@ -98,7 +98,7 @@ final class ScratchCluster {
     for (int number = 0; number < WORKER_COUNT; number++) {
       String name = "rehearsal-" + number;
       Path own = Files.createDirectories(folder.resolve(name));
-      PeerIdentity identity = new PeerIdentity(freeAddress(), clusterKey, Optional.empty());
+      PeerIdentity identity = new PeerIdentity(freeAddress(), clusterKey, settings.peerTls());
       MappedCrashMarkers markers = new MappedCrashMarkers(own.resolve("visits"));
       HashDisk disk = HashDisk.open(own.resolve("store"), DISK_HEAP_BYTES);
       RunningWorker.Parts parts =
@@ -116,6 +116,10 @@ final class ScratchCluster {
       HttpServer http = HttpServer.start(httpSettings(), worker.backend(), registry);
       members.set(number, new Member(worker, disk, http));
     }
+  }
+
+  String scheme() {
+    return settings.httpTls().isPresent() ? "https" : "http";
   }
 
   String token() {
@@ -210,7 +214,7 @@ final class ScratchCluster {
     return new HttpSettings(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
         tokens,
-        Optional.empty(),
+        settings.httpTls(),
         new HttpLimits(1, 256, HTTP_BYTES, usual.timeout(), usual.answerTimeout()));
   }
 

@@ -3,6 +3,7 @@ package baton.server.rehearsal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import baton.engine.state.DatedIds;
+import baton.server.tls.AnyCertificate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -83,9 +84,10 @@ final class ScriptPlayer implements AutoCloseable {
     boolean isSingle = calls.size() == 1;
     String host = InetAddress.getLoopbackAddress().getHostAddress();
     URI uri =
-        new URI("http", null, host, port, null, null, null)
+        new URI(cluster.scheme(), null, host, port, null, null, null)
             .resolve(isSingle ? pathOf(calls.getFirst()) : "/v1/batch");
     HttpURLConnection http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    AnyCertificate.accept(http);
     http.setConnectTimeout(TIMEOUT_MILLIS);
     http.setReadTimeout(TIMEOUT_MILLIS);
     http.setDoOutput(true);

@@ -50,7 +50,12 @@ final class ScriptWriter {
 
   /** Once {@code mayGoOn} is false, it soon ends with a script that is of no use. */
   ScriptWriter(
-      Program program, ScratchState state, List<StateSampler.Keys> keys, Effort effort, Random random, BooleanSupplier mayGoOn) {
+      Program program,
+      ScratchState state,
+      List<StateSampler.Keys> keys,
+      Effort effort,
+      Random random,
+      BooleanSupplier mayGoOn) {
     this.program = program;
     this.state = state;
     this.mayGoOn = mayGoOn;

@@ -3,6 +3,7 @@ package baton.cli.cluster;
 import baton.command.UsageException;
 import baton.server.kafka.status.StatusServer;
 import baton.server.net.Address;
+import baton.server.tls.AnyCertificate;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.HttpURLConnection;

@@ -6,6 +6,7 @@ import baton.command.TokenFiles;
 import baton.command.UsageException;
 import baton.server.http.AdminSecret;
 import baton.server.http.backend.Backend;
+import baton.server.tls.AnyCertificate;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;

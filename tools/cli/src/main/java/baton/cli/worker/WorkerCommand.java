@@ -30,6 +30,7 @@ import baton.server.net.PeerIdentity;
 import baton.server.net.PeerTls;
 import baton.server.output.ProcessOutput;
 import baton.server.rehearsal.Rehearsal;
+import baton.server.rehearsal.RehearsalSettings;
 import baton.server.rehearsal.SampleRequests;
 import baton.server.worker.MappedCrashMarkers;
 import baton.server.worker.MemoryBounds;
@@ -209,7 +210,10 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
       times.ended("connecting");
       LOG.info("{}", times);
       Duration rehearsalTime = Duration.ofSeconds(settings.process().rehearsalSeconds());
-      Rehearsal.start(worker, folder.resolve("baton-rehearsal"), samples, rehearsalTime);
+      Rehearsal.start(
+          worker,
+          new RehearsalSettings(
+              folder.resolve("baton-rehearsal"), samples, rehearsalTime, tls, httpSettings.tls()));
       ProcessOutput.atExit("leave", worker::leave);
       WorkerFrontEnd.awaitEnd(worker);
       server.close();
