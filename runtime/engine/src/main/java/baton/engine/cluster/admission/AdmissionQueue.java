@@ -1,5 +1,7 @@
 package baton.engine.cluster.admission;
 
+import java.util.IdentityHashMap;
+import java.util.Collections;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.LargeCalls;
 import baton.engine.batch.RequestAnswer;
@@ -295,8 +297,22 @@ public final class AdmissionQueue {
     checkLimit();
   }
 
-  /** Queues again everything that is in a batch, or deferred. */
+  /**
+   * Queues again everything that is in a batch, or deferred. Its wait for a turn begins now, or a
+   * planned change would hand back every call that has been running for long.
+   */
   public void generationEnded() {
+    Set<SubmissionGroup.QueuedSubmission> waiting = Collections.newSetFromMap(new IdentityHashMap<>());
+    queues.values().forEach(waiting::addAll);
+    long nowMillis = clock.realMillis();
+    for (SubmissionGroup group : groups) {
+      group.forEachUnresolved(
+          queued -> {
+            if (!waiting.contains(queued)) {
+              group.hadTurn(nowMillis);
+            }
+          });
+    }
     int wasQueued = queuedCount;
     queues.clear();
     queuedCount = 0;

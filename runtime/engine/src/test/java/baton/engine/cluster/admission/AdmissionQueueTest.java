@@ -58,6 +58,24 @@ class AdmissionQueueTest {
     assertThat(admission.take(128, 150)).hasSize(150);
   }
 
+  @Test
+  void aChangeOfGenerationKeepsCallsThatHaveRunLongButNotThoseThatHaveWaitedLong() {
+    long timeoutNanos = 1_000_000L * settings.admission().queueTimeoutMillis();
+    admit(3);
+    assertThat(admission.take(3)).hasSize(3);
+    admit(5);
+    nanos += timeoutNanos + 1_000_000;
+
+    admission.generationEnded();
+    admission.tick();
+    assertThat(admission.queuedCount()).isEqualTo(3);
+
+    nanos += timeoutNanos + 1_000_000;
+    admission.generationEnded();
+    admission.tick();
+    assertThat(admission.queuedCount()).isZero();
+  }
+
   interface Before {
     record Order(long sum) {}
 
