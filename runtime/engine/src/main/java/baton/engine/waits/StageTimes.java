@@ -26,6 +26,15 @@ public final class StageTimes {
     }
   }
 
+  public long countOf(WaitStage stage) {
+    return totals[stage.ordinal() * TOTALS_OF_A_STAGE];
+  }
+
+  /** The sum of that many waits. */
+  public long microsOf(WaitStage stage) {
+    return totals[stage.ordinal() * TOTALS_OF_A_STAGE + 1];
+  }
+
   /** Adds them to the sums, by their names as metrics. */
   public void addTo(Map<String, Long> sums) {
     for (int i = 0; i < totals.length; i++) {

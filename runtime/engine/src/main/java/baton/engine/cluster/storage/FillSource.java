@@ -14,8 +14,8 @@ import java.util.function.ToLongFunction;
 
 /**
  * Sends partitions that this worker owns to the workers that ask for them. A scan reads the whole
- * disk, so one scan serves all who are waiting, and later ones wait for the next. It rests for as
- * long as each step took, and stays only two parts ahead of its slowest receiver.
+ * disk, so one scan serves all who are waiting, and later ones wait for the next. It rests after
+ * each step ({@link FillPace}), and stays only two parts ahead of its slowest receiver.
  */
 final class FillSource {
   /** The workers that one change affects all ask within this time. */
@@ -61,6 +61,7 @@ final class FillSource {
   private final Disk disk;
   private final Jobs jobs;
   private final FillLink link;
+  private final FillPace pace;
   private final Supplier<Snapshot> latest;
   private final ToLongFunction<BitSet> lowestWatermark;
   private final Map<String, Session> sessions = new TreeMap<>();
@@ -89,6 +90,7 @@ final class FillSource {
     this.link = link;
     this.latest = latest;
     this.lowestWatermark = lowestWatermark;
+    pace = new FillPace(clock, telemetry.times());
   }
 
   /** It serves only what it owns, since deltas may stop coming for the rest. */
@@ -123,6 +125,7 @@ final class FillSource {
   }
 
   void tick(boolean mayRead) {
+    pace.tick(mayRead && sessions.isEmpty());
     sessions.values().removeIf(each -> clock.now() - each.activeAt > FillMessage.TIMEOUT_MILLIS);
     for (Session session : sessions.values()) {
       if (session.stage != Stage.OVER
@@ -175,7 +178,7 @@ final class FillSource {
         _ -> running.next(shares),
         step -> {
           isReading = false;
-          restUntil = clock.now() + Math.min(clock.now() - startedAt, KEEP_ALIVE_MILLIS);
+          restUntil = clock.now() + Math.min(pace.restMillisAfter(clock.now() - startedAt), KEEP_ALIVE_MILLIS);
           for (int i = 0; i < served.size(); i++) {
             if (served.get(i).stage == Stage.SCANNING) {
               send(served.get(i), watermarks[i], step.chunksByShare().get(i), step.isLast());
