@@ -26,14 +26,16 @@ public final class HeapPressure {
     this.afterCollection = afterCollection;
   }
 
-  /** Of a heap's pools, only the old generation supports a threshold of usage. */
   public static HeapPressure ofThisJvm() {
-    MemoryPoolMXBean old =
-        ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
-            .toList()
-            .getLast();
-    return new HeapPressure(old::getCollectionUsage);
+    return new HeapPressure(oldGeneration()::getCollectionUsage);
+  }
+
+  /** Of a heap's pools, only that one supports a threshold of usage. */
+  static MemoryPoolMXBean oldGeneration() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+        .toList()
+        .getLast();
   }
 
   public boolean isNearlyFull(long nowNanos) {

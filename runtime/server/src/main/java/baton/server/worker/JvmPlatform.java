@@ -13,6 +13,7 @@ import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.run.HostKind;
 import baton.server.effects.Webhooks;
 import baton.server.memory.HeapPressure;
+import baton.server.memory.OldGenerationRoom;
 import baton.server.spans.Spans;
 import baton.server.timing.Schedstat;
 import baton.steps.RequestLog;
@@ -44,6 +45,7 @@ final class JvmPlatform implements Platform {
   private final RecentEvents events = new RecentEvents();
   private final ApplicationLog applicationLog = new ApplicationLog();
   private final HeapPressure heapPressure = HeapPressure.ofThisJvm();
+  private final OldGenerationRoom oldGenerationRoom = OldGenerationRoom.ofThisJvm();
   private final SleepMeter sleepMeter = SleepMeter.ofThisMachine();
   private final List<ExecutorService> executors = new ArrayList<>();
   private final ExecutorService jobs;
@@ -178,6 +180,11 @@ final class JvmPlatform implements Platform {
   @Override
   public boolean isHeapNearlyFull() {
     return heapPressure.isNearlyFull(System.nanoTime());
+  }
+
+  @Override
+  public boolean isFullCollectionNear() {
+    return oldGenerationRoom.isNearlyGone(System.nanoTime());
   }
 
   @Override

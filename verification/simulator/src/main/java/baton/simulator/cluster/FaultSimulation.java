@@ -123,6 +123,7 @@ public final class FaultSimulation {
           () -> cluster.settings.with("budgetBytes", 2 * cluster.settings.tuning().budgetBytes());
     }
     cluster.machines.forEach(machine -> machine.disk.isPagedOut = seed % 5 == 3);
+    cluster.machines.forEach(machine -> machine.isFullCollectionNear = seed % 17 == machine.number);
     if (seed % 6 == 5) { // From a generator of its own. Each process starts on one of two JDKs.
       SplittableRandom jdks = new SplittableRandom(seed);
       cluster.settings = cluster.settings.with("replayOnAnyJdk", true);

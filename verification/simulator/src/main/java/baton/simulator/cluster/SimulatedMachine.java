@@ -38,6 +38,7 @@ final class SimulatedMachine {
   long diskLagMicros;
 
   long cpuProbeNanos = USUAL_CPU_PROBE_NANOS;
+  boolean isFullCollectionNear;
   int newestVersion = ClusterVersion.NEWEST;
   long heapBytes = Long.MAX_VALUE;
   long cutFromLogUntil;

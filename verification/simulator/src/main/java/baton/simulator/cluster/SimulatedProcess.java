@@ -233,6 +233,11 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
+  public boolean isFullCollectionNear() {
+    return machine.isFullCollectionNear;
+  }
+
+  @Override
   public long monotonicNanos() {
     return clockOriginNanos + (eventLoop.now() + sendingMicros) * 1_000;
   }

@@ -52,6 +52,23 @@ class EvictionTest extends ClusterFixture {
         .isInstanceOf(AssertionError.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 1", "30, 0", "30, 6"})
+  void aCollectionThatWasForeseenCostsNoFailoverButAFreezeThenStillDoes(int count, int worker) {
+    form(count);
+    SimulatedMachine collector = machineOf(worker);
+    collector.isFullCollectionNear = true;
+    clients.sendOver(4 * SECOND);
+    eventLoop.runFor(2 * SECOND);
+    collector.process().orElseThrow().freeze(1_800 * MILLI);
+    serveFor(20 * SECOND);
+    assertThat(count(LifecycleEvent.CLAIM_WON)).isZero();
+
+    collector.process().orElseThrow().freeze(LONG_FAULT);
+    assertThat(eventLoop.runUntil(() -> memberNames().size() < count, 3 * SECOND)).isTrue();
+    assertThat(memberNames()).hasSize(count - 1).doesNotContain(collector.name());
+  }
+
   @Test
   void workersThatFallSilentWithTheLeaderGoWithItEvenIfNobodyWasTalkingToThem() {
     form(7);

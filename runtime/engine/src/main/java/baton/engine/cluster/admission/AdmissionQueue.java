@@ -1,7 +1,5 @@
 package baton.engine.cluster.admission;
 
-import java.util.IdentityHashMap;
-import java.util.Collections;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.LargeCalls;
 import baton.engine.batch.RequestAnswer;
@@ -14,6 +12,8 @@ import baton.engine.waits.WaitStage;
 import baton.steps.calls.Catalogue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -302,7 +302,8 @@ public final class AdmissionQueue {
    * planned change would hand back every call that has been running for long.
    */
   public void generationEnded() {
-    Set<SubmissionGroup.QueuedSubmission> waiting = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<SubmissionGroup.QueuedSubmission> waiting =
+        Collections.newSetFromMap(new IdentityHashMap<>());
     queues.values().forEach(waiting::addAll);
     long nowMillis = clock.realMillis();
     for (SubmissionGroup group : groups) {

@@ -59,6 +59,11 @@ public interface Platform {
     return false;
   }
 
+  /** Whether the whole heap may soon be collected, which stops the process for long. */
+  default boolean isFullCollectionNear() {
+    return false;
+  }
+
   /** For timeouts and metrics. */
   long monotonicNanos();
 

@@ -178,7 +178,9 @@ final class FillSource {
         _ -> running.next(shares),
         step -> {
           isReading = false;
-          restUntil = clock.now() + Math.min(pace.restMillisAfter(clock.now() - startedAt), KEEP_ALIVE_MILLIS);
+          restUntil =
+              clock.now()
+                  + Math.min(pace.restMillisAfter(clock.now() - startedAt), KEEP_ALIVE_MILLIS);
           for (int i = 0; i < served.size(); i++) {
             if (served.get(i).stage == Stage.SCANNING) {
               send(served.get(i), watermarks[i], step.chunksByShare().get(i), step.isLast());

@@ -19,6 +19,7 @@ final class LinkState {
   long unansweredSince = NEVER;
   long unconfirmedSince = NEVER;
   long lastAnsweredPingAt = Long.MIN_VALUE;
+  long mayPauseUntil;
   long roundTripsMillis;
   int roundTrips;
 

@@ -176,10 +176,11 @@ public final class Links {
   public void pinged(Ping ping) {
     LinkState link = link(ping.from());
     expect(link, ping.sent());
-    if (ping.confirmed() < link.received) {
+    boolean mayPause = platform.isFullCollectionNear();
+    if (ping.confirmed() < link.received || mayPause) {
       peerSender.send(
           roster.member(link.worker),
-          new PeerMessage.Received(roster.generation(), self, link.received));
+          new PeerMessage.Received(roster.generation(), self, link.received, mayPause));
     }
   }
 
@@ -187,6 +188,9 @@ public final class Links {
     LinkState link = link(blobRef.from());
     link.confirmed = Math.max(link.confirmed, blobRef.count());
     link.unconfirmedSince = NEVER;
+    if (blobRef.mayPause()) {
+      link.mayPauseUntil = clock.now() + 2 * timeouts.timeoutMillis();
+    }
     relayRouting.arrived(link, link.confirmed);
   }
 
@@ -199,9 +203,8 @@ public final class Links {
     noteSilence(silentMillis(link.worker));
     link.unansweredSince = NEVER;
     link.lastAnsweredPingAt = Math.max(link.lastAnsweredPingAt, pong.ping().sentAt());
-    if (pong.ping().sentAt()
-        > link.lastOvertakenAt) { // Otherwise the path was stalled, and the time says nothing of
-      // the worker.
+    // The time says nothing of the worker if the path was stalled, or it may have been collected.
+    if (pong.ping().sentAt() > link.lastOvertakenAt && clock.now() >= link.mayPauseUntil) {
       link.roundTripsMillis += clock.now() - pong.ping().sentAt();
       link.roundTrips++;
     }
@@ -213,7 +216,7 @@ public final class Links {
     areAllInDoubt = used.stream().anyMatch(this::isFallingSilent);
     for (int i = 0; i < used.size(); i++) {
       LinkState link = used.get(i);
-      if (silentMillis(link.worker) >= silenceLimit.millis(settings, timeouts)) {
+      if (silentMillis(link.worker) >= allowedSilenceMillis(link)) {
         trouble.suspect(link.worker, LifecycleEvent.SUSPECTED_SILENT);
       }
       if (clock.now() - link.unconfirmedSince >= settings.stuckMillis()) {
@@ -241,6 +244,16 @@ public final class Links {
       link.roundTripsMillis = 0;
       link.roundTrips = 0;
     }
+  }
+
+  /**
+   * A worker that has announced a long collection gets time for it. Waiting costs less than a
+   * failover, which would also have to copy its partitions anew.
+   */
+  private long allowedSilenceMillis(LinkState link) {
+    return clock.now() < link.mayPauseUntil
+        ? timeouts.timeoutMillis()
+        : silenceLimit.millis(settings, timeouts);
   }
 
   /** The counts say how often a shorter limit would have replaced a living worker. */

@@ -101,9 +101,14 @@ public sealed interface PeerMessage {
     }
   }
 
-  /** Answers a ping from the worker's own thread, which has got that many messages. */
+  /**
+   * Answers a ping from the worker's own thread, which has got that many messages.
+   *
+   * @param mayPause a hint: {@code Platform#isFullCollectionNear}
+   */
   @Tag(4)
-  record Received(@Tag(1) long generation, @Tag(2) int from, @Tag(3) long count)
+  record Received(
+      @Tag(1) long generation, @Tag(2) int from, @Tag(3) long count, @Tag(4) boolean mayPause)
       implements InGeneration {}
 
   /**
