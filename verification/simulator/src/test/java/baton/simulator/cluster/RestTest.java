@@ -135,7 +135,17 @@ class RestTest extends ClusterFixture {
   }
 
   @Test
-  void neitherDoLonePausesOrFrequentCollections() {
+  void aLongSlownessMillisLetsANoisyWorkerKeepItsWork() {
+    cluster.settings = cluster.settings.with("slownessMillis", 600_000);
+    formAndServe(5);
+    machineOf(0).makeNoisy(LONG_FAULT, noise);
+    serveFor(LONG_FAULT);
+
+    assertThat(notices).doesNotContain(LifecycleEvent.FOUND_STRAGGLER);
+  }
+
+  @Test
+  void lonePausesAndFrequentCollectionsCostNobodyItsWork() {
     formAndServe(5);
     SimulatedProcess paused = machineOf(0).process().orElseThrow();
     for (long at = 0; at < LONG_FAULT; at += 3 * SECOND) {

@@ -16,17 +16,14 @@ enum SlownessSignal {
    * no part in that, so a few pauses are proof enough, and no window is waited for.
    */
   PAUSED(4, 0) {
-    /** More than any one pause counts. Pauses for a thirteenth of the time add up to this. */
-    private static final long MIN_MILLIS = 150;
-
     @Override
     double slowness(HealthReport report) {
-      return report.recentPausesMillis();
+      return report.pausedPercent();
     }
 
     @Override
     boolean matters(HealthReport report) {
-      return report.recentPausesMillis() >= MIN_MILLIS;
+      return report.pausedPercent() >= 100;
     }
   },
 

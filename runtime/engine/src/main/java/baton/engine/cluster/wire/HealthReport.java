@@ -7,7 +7,7 @@ import baton.steps.bytes.Tag;
  *
  * @param stalledPercent a hint: for how long its disk or its load of the code has made no progress,
  *     in percent of the limit on that
- * @param recentPausesMillis a hint: {@code WorkerClock#recentPausesMillis}
+ * @param pausedPercent a hint: the sum of its recent pauses, in percent of the limit on that
  * @param hasRestedEnough a hint: whether a resting member may work again, once it is well
  */
 public record HealthReport(
@@ -15,7 +15,7 @@ public record HealthReport(
     @Tag(2) SpeedSample speed,
     @Tag(3) LogReachability reachability,
     @Tag(4) long stalledPercent,
-    @Tag(5) long recentPausesMillis,
+    @Tag(5) long pausedPercent,
     @Tag(6) boolean hasRestedEnough) {
   /**
    * One window of about a second, in percent of its length.
