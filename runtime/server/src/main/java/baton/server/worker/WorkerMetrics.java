@@ -116,7 +116,7 @@ final class WorkerMetrics {
             .description("Recent transactions on each of this worker's hottest objects")
             .register(registry);
     backlogs = new BacklogGauges(registry);
-    gauge("ready", now -> now.ready() ? 1 : 0, registry);
+    gauge("ready", now -> now.ready() && !now.isResting() ? 1 : 0, registry);
     gauge("leader", now -> now.members().indexOf(self) == 0 ? 1 : 0, registry);
     gauge("workers", now -> now.members().size(), registry);
     gauge("generation", WorkerStatus::generation, registry);
