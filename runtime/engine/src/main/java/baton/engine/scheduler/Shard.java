@@ -11,6 +11,7 @@ import baton.engine.scheduler.origin.Lessons;
 import baton.engine.scheduler.origin.RequestOrigin;
 import baton.engine.scheduler.origin.SharedReads;
 import baton.engine.scheduler.owner.ColdReads;
+import baton.engine.scheduler.owner.HostedObject;
 import baton.engine.scheduler.owner.KnownBusy;
 import baton.engine.scheduler.owner.ObjectOwner;
 import baton.engine.scheduler.owner.OwnerInbox;
@@ -26,6 +27,7 @@ import baton.steps.bytes.ByteSlice;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The actor that owns some partitions and admits some clients' requests. It has its own overlay,
@@ -47,6 +49,9 @@ public final class Shard {
       List<RequestLog> logs,
       ObjectOwner.Part part,
       long wakeAtNanos) {}
+
+  /** What its heuristics have learnt. */
+  public record Inheritance(Lessons lessons, List<HostedObject> hostedObjects) {}
 
   private final SchedulerCounters counters = new SchedulerCounters();
   private final ColdReads coldReads = new ColdReads();
@@ -71,13 +76,14 @@ public final class Shard {
   }
 
   /** For the shard of this worker's next generation. */
-  public Lessons lessons() {
-    return origin.lessons();
+  public Inheritance inheritance() {
+    return new Inheritance(origin.lessons(), owner.hostedObjects());
   }
 
-  /** Call it before anything else. */
-  public void inherit(Lessons lessons, long nowNanos) {
-    origin.inherit(lessons, nowNanos);
+  /** Call it before anything else. See {@link ObjectOwner#inherit}. */
+  public void inherit(Inheritance inheritance, IntUnaryOperator successorOf, long nowNanos) {
+    owner.inherit(inheritance.hostedObjects(), successorOf, nowNanos);
+    origin.inherit(inheritance.lessons());
   }
 
   /** The caller bounds how many are open, by {@link #room} and {@link #openCount}. */

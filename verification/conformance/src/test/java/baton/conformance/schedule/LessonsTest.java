@@ -42,7 +42,7 @@ class LessonsTest {
   private int requestCount;
 
   @Test
-  void theFirstCallsAfterAFailoverKnowTheirKeysAndTheBusyObject() {
+  void theFirstCallsAfterAFailoverKnowTheirKeysAndFindTheBusyObjectAtItsHost() {
     run(COUNT, n -> Call.of("Till", "open", "till-" + n));
     IntFunction<Call> payment = n -> Call.of("Till", "pay", "till-" + (n + 1), "till-0");
     run(COUNT - 1, payment);
@@ -52,7 +52,8 @@ class LessonsTest {
     Map<String, Long> counters = run(FEW, payment);
 
     assertThat(counters.get("predicted_requests")).isGreaterThan(FEW * 3L / 4);
-    assertThat(counters.get("hint_hits")).isGreaterThan(FEW * 3L / 4);
+    assertThat(counters.get("grants")).as("objects that a host has had to ask for").isZero();
+    assertThat(counters.get("hosted_requests")).isEqualTo(FEW);
   }
 
   private Map<String, Long> run(int count, IntFunction<Call> calls) {

@@ -4,8 +4,10 @@ import static baton.engine.scheduler.common.Invariants.require;
 
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
+import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.StreamOffsets;
 import baton.engine.cluster.layout.BroadcastTree;
+import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.scheduling.Ready;
 import baton.engine.cluster.scheduling.SchedulerContext;
@@ -16,10 +18,10 @@ import baton.engine.cluster.wire.Message;
 import baton.engine.pending.PendingIndex;
 import baton.engine.replay.ReplayOwner;
 import baton.engine.run.VisitFailure;
+import baton.engine.scheduler.Shard;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.PeerMemory;
 import baton.engine.scheduler.common.SchedulerTuning;
-import baton.engine.scheduler.origin.Lessons;
 import baton.engine.scheduler.wire.Envelope;
 import baton.engine.scheduler.wire.Topology;
 import baton.engine.settings.Tuning;
@@ -30,7 +32,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -48,12 +49,28 @@ public final class Scheduler {
 
   /** What one generation's scheduler has learnt, for the next. It can change only the speed. */
   public static final class Legacy {
-    public static final Legacy NONE = new Legacy(Optional.empty());
+    public static final Legacy NONE = new Legacy(null, List.of());
 
-    private final Optional<Lessons> lessons;
+    /** Null if there is none. */
+    private final Shard.Inheritance inheritance;
 
-    private Legacy(Optional<Lessons> lessons) {
-      this.lessons = lessons;
+    /** Those of its generation, by whose numbers it names hosts. */
+    private final List<ClusterMember> members;
+
+    private Legacy(Shard.Inheritance inheritance, List<ClusterMember> members) {
+      this.inheritance = inheritance;
+      this.members = members;
+    }
+
+    /** The objects of a member that has gone stay together, at some other. */
+    private void passTo(Shard shard, Roster roster, long nowNanos) {
+      if (inheritance != null) {
+        int[] present = members.stream().mapToInt(roster.members()::indexOf).toArray();
+        shard.inherit(
+            inheritance,
+            worker -> present[worker] == Roster.NOBODY ? worker % roster.size() : present[worker],
+            nowNanos);
+      }
     }
   }
 
@@ -96,8 +113,8 @@ public final class Scheduler {
 
   private SchedulerControl.Serve served;
 
-  /** Those of an earlier generation, until this one serves. */
-  private Optional<Lessons> inherited = Optional.empty();
+  /** That of an earlier generation, until this one serves. */
+  private Legacy inherited = Legacy.NONE;
 
   /** Null on every worker but the leader. */
   private Ordering ordering;
@@ -133,7 +150,7 @@ public final class Scheduler {
 
   /** Call it before this scheduler serves. */
   public void inherit(Legacy legacy) {
-    inherited = legacy.lessons;
+    inherited = legacy;
   }
 
   /** For the next generation's. It is empty after a failure that a request may have caused. */
@@ -141,7 +158,9 @@ public final class Scheduler {
     if (hasEnded) {
       return Legacy.NONE;
     }
-    return new Legacy(actors == null ? inherited : Optional.of(actors.shard().lessons()));
+    return actors == null
+        ? inherited
+        : new Legacy(actors.shard().inheritance(), context.channel().roster().members());
   }
 
   /** Says that this worker has its partitions and that code. Packets may arrive earlier. */
@@ -402,9 +421,8 @@ public final class Scheduler {
             this::cut,
             this::fail,
             this::runUnlessEnded);
-    inherited.ifPresent(
-        lessons -> actors.shard().inherit(lessons, context.clock().monotonicNanos()));
-    inherited = Optional.empty();
+    inherited.passTo(actors.shard(), context.channel().roster(), context.clock().monotonicNanos());
+    inherited = Legacy.NONE;
     context.ready().accept(new Ready.Serving(serve.first().firstPosition(), pending));
     receiveEarly();
   }

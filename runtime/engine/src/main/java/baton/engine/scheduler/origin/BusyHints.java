@@ -6,7 +6,6 @@ import baton.engine.run.SlotTable;
 import baton.engine.run.ValueSlot;
 import baton.engine.scheduler.wire.ActorMessage;
 import java.util.ArrayDeque;
-import java.util.List;
 
 /**
  * A heuristic: remembers for a while which objects are busy, where they are, and a stale copy of
@@ -72,15 +71,6 @@ final class BusyHints {
   /** Returns null if there is none. It may have expired. */
   Hint find(EntityType type, String key) {
     return hints.find(type, key);
-  }
-
-  /** Those whose hints are in force, or have only just expired. */
-  List<Lessons.BusyObject> lessons(long nowNanos) {
-    return byAge.stream()
-        .filter(
-            hint -> find(hint.type, hint.key) == hint && nowNanos - hint.expiresNanos < lifeNanos)
-        .map(hint -> new Lessons.BusyObject(hint.type.name(), hint.key, hint.busy.isShared()))
-        .toList();
   }
 
   /** Notes a name for {@link #prefetchExpected}. */

@@ -111,20 +111,18 @@ public final class RequestOrigin {
     timeMillis = context.first().timeMillis();
   }
 
-  /** Call it last of all. */
   public Lessons lessons() {
     Map<String, List<Lessons.Key>> keys = new HashMap<>();
     predictors.forEach((workflow, predictor) -> keys.put(workflow, predictor.lessons()));
-    return new Lessons(scout.busyObjects(), keys, policy.hostedWorkflows());
+    return new Lessons(keys, policy.hostedWorkflows());
   }
 
-  /** Call it first of all. */
-  public void inherit(Lessons lessons, long monotonicNanos) {
-    lessons.predictedKeys.forEach(
-        (workflow, keys) -> predictorOf(workflow).inherit(keys, context.types()));
-    lessons.hostedWorkflows.forEach(policy::inheritHosted);
-    scout.setClocks(monotonicNanos, timeMillis);
-    scout.inherit(lessons.busyObjects);
+  /** Call it before any request. */
+  public void inherit(Lessons lessons) {
+    lessons
+        .predictedKeys()
+        .forEach((workflow, keys) -> predictorOf(workflow).inherit(keys, context.types()));
+    lessons.hostedWorkflows().forEach(policy::inheritHosted);
   }
 
   /** The requests that have run, and wait for their manifests. */

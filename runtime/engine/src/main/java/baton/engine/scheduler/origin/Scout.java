@@ -18,7 +18,6 @@ import baton.engine.scheduler.wire.ActorOutbox;
 import baton.engine.scheduler.wire.KeyTypes;
 import baton.engine.scheduler.wire.Loan;
 import baton.engine.scheduler.wire.Need;
-import baton.engine.scheduler.wire.Topology;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.Outcome;
@@ -72,38 +71,6 @@ final class Scout {
   void setClocks(long monotonicNanos, long logMillis) {
     nowNanos = monotonicNanos;
     timeMillis = logMillis;
-  }
-
-  List<Lessons.BusyObject> busyObjects() {
-    return hints.lessons(nowNanos);
-  }
-
-  /**
-   * No host has anything yet, so each busy object will go to the one beside its owner. That owner
-   * is told that the object is busy, and answers with a value for trials.
-   */
-  void inherit(List<Lessons.BusyObject> objects) {
-    KeyTypes types = context.types();
-    Topology topology = context.topology();
-    for (Lessons.BusyObject object : objects) {
-      if (types.entityNamed(object.typeName()).orElse(null) instanceof EntityType type) {
-        int host = topology.homeHostOf(topology.ownerOf(object.key()));
-        ActorMessage.Busy busy =
-            new ActorMessage.Busy(
-                ActorMessage.Busy.UNASKED,
-                type,
-                object.key(),
-                host,
-                /* isHeld= */ false,
-                object.isShared(),
-                /* isLasting= */ true,
-                /* stale= */ null);
-        BusyHints.Hint hint = hints.note(busy, nowNanos);
-        hint.uses = context.tuning().hotUses();
-        hint.writes = object.isShared() ? 0 : hint.uses;
-        renew(hint);
-      }
-    }
   }
 
   /** {@code hasAllKeys} if its traveller came to the end. */

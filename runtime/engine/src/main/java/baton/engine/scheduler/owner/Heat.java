@@ -74,6 +74,10 @@ final class Heat {
     return countOf(name, USES);
   }
 
+  int writesOf(ValueSlot name) {
+    return countOf(name, WRITES);
+  }
+
   /** Each host must decode its copy and find room for it, so a large object needs more uses. */
   boolean isWorthCopying(ValueSlot name, int sharedUses) {
     return usesOf(name) >= (long) sharedUses * (1 + name.sizeBytes() / BYTES_OF_A_CHEAP_COPY);

@@ -1,6 +1,7 @@
 package baton.engine.scheduler.owner;
 
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Finds {@link Home}s by name and by handle. A home comes and goes for each object of each request,
@@ -34,6 +35,10 @@ final class HomeTable {
         .filter(home -> home != null && !home.isFree())
         .mapToLong(Home::sizeBytes)
         .sum();
+  }
+
+  List<Home> withHosts() {
+    return Arrays.stream(homes).filter(home -> home != null && home.holder >= 0).toList();
   }
 
   /** Returns null if there is none. */

@@ -85,6 +85,11 @@ final class Homes {
     return table.lentBytes();
   }
 
+  /** It visits each. */
+  List<Home> withHosts() {
+    return table.withHosts();
+  }
+
   int size() {
     return table.size();
   }

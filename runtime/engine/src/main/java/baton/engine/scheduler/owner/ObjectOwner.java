@@ -25,6 +25,7 @@ import baton.steps.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Stores one shard's objects, and lends each to one holder at a time, or a copy of it to many. A
@@ -58,6 +59,7 @@ public final class ObjectOwner {
   private final OwnerInbox inbox;
   private final LentBytes lentBytes;
   private final long maxNeededStaleBytes;
+  private final long maxInheritedBytes;
   private final ByteWriter scratch = new ByteWriter();
 
   // The barriers of the snapshot under way, and those that slow hosts have sent for the next.
@@ -83,8 +85,54 @@ public final class ObjectOwner {
             overlay, pending, topology.homeHostOf(outbox.self()), tuning.largeBytes(), counters);
     lentBytes = new LentBytes(context);
     maxNeededStaleBytes = context.roomBytes() / STALE_VALUES_IN_A_ROOM;
+    maxInheritedBytes = context.roomBytes() / topology.shardCount();
     heat = new Heat(tuning.heatSlotBits(), types.count());
     inbox = new OwnerInbox(context, outbox.self(), homes, heat);
+  }
+
+  /** For the owner of this worker's next generation. */
+  public List<HostedObject> hostedObjects() {
+    return homes.withHosts().stream()
+        .filter(home -> !topology.isSlowHost(home.holder) && isHot(home) && !isLarge(home))
+        .map(
+            home ->
+                new HostedObject(
+                    home.type.name(),
+                    home.key,
+                    home.holder - topology.host(0),
+                    heat.usesOf(home),
+                    heat.writesOf(home),
+                    home.weight))
+        .toList();
+  }
+
+  /**
+   * Lends those that it still owns, as if their hosts had asked. No host has set room aside, so all
+   * owners together give each at most one room.
+   *
+   * @param successorOf the present number of each earlier worker, or of one that takes its place
+   */
+  public void inherit(List<HostedObject> objects, IntUnaryOperator successorOf, long nowNanos) {
+    heat.advance(nowNanos);
+    long[] bytesByHost = new long[topology.hostCount()];
+    for (HostedObject object : objects) {
+      int host = topology.homeHostOf(successorOf.applyAsInt(object.worker()));
+      if (topology.ownerOf(object.key()) == outbox.self()
+          && bytesByHost[host - topology.host(0)] < maxInheritedBytes
+          && types.entityNamed(object.typeName()).orElse(null) instanceof EntityType type) {
+        Home home = homeOf(type, object.key());
+        heat.count(home, object.uses(), object.writes());
+        home.weight = object.weight();
+        if (isLarge(home)) {
+          homes.mayForget(home);
+        } else {
+          bytesByHost[host - topology.host(0)] += home.sizeBytes() + ActorContext.BYTES_FOR_A_KEY;
+          grant(
+              home,
+              new Home.Waiter(host, /* writes= */ true, Long.MAX_VALUE, /* insists= */ false));
+        }
+      }
+    }
   }
 
   /** Every message for the owner or its visits passes through this. */
