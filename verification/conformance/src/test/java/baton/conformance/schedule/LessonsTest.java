@@ -33,6 +33,7 @@ class LessonsTest {
               }
               """));
   private static final int COUNT = 5_000;
+  private static final int HOT_COUNT = 30;
 
   /** Far too few for any origin to learn from. */
   private static final int FEW = 60;
@@ -42,18 +43,19 @@ class LessonsTest {
   private int requestCount;
 
   @Test
-  void theFirstCallsAfterAFailoverKnowTheirKeysAndFindTheBusyObjectAtItsHost() {
+  void theFirstCallsAfterAFailoverKnowTheirKeysAndFindBusyObjectsAtTheirHosts() {
     run(COUNT, n -> Call.of("Till", "open", "till-" + n));
-    IntFunction<Call> payment = n -> Call.of("Till", "pay", "till-" + (n + 1), "till-0");
-    run(COUNT - 1, payment);
+    IntFunction<Call> payment =
+        n -> Call.of("Till", "pay", "till-" + (HOT_COUNT + n), "till-" + n % HOT_COUNT);
+    run(COUNT - HOT_COUNT, payment);
 
     fleet.kill(1, 0);
     fleet.idle(500_000);
     Map<String, Long> counters = run(FEW, payment);
 
     assertThat(counters.get("predicted_requests")).isGreaterThan(FEW * 3L / 4);
-    assertThat(counters.get("grants")).as("objects that a host has had to ask for").isZero();
-    assertThat(counters.get("hosted_requests")).isEqualTo(FEW);
+    // Each call carries its ID and its cold till. The dead owner's hot ones are cold again too.
+    assertThat(counters.get("luggage_loans")).isLessThan(2 * FEW + FEW * 2L / 3);
   }
 
   private Map<String, Long> run(int count, IntFunction<Call> calls) {

@@ -23,6 +23,7 @@ import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.LocalSnapshotStore;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.Witness;
+import baton.engine.cluster.support.Telemetry;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
 import java.util.ArrayList;
@@ -629,7 +630,7 @@ class WitnessTest {
 
   private Witness witnessOn(Log log) {
     return new LocalSnapshotStore(
-            1 << 20, null, null, () -> null, log, witness.disk, null, () -> {})
+            1 << 20, null, new Telemetry(null, 0), () -> null, log, witness.disk, null, () -> {})
         .witness();
   }
 
