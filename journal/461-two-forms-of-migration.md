@@ -23,7 +23,8 @@ The price is that a field which the method must assign cannot be `final` until t
 ## Cycles
 
 The old check compared the fields that a migration may read with those that a holder's migration fills. It missed objects of the same class, siblings, and fields that stay but change.
-A wider static check would refuse any doubly linked list. So a read barrier now refuses the use of an object that awaits its migration, and the undo log shows the writes.
+A wider static check would refuse any doubly linked list. So a barrier now refuses any use of a field of an object that awaits its migration.
+The first version found the writes in the undo log. That missed `cart.fee = 0`, since the object was still blank, and a write that changes nothing is not logged.
 The barrier is only in classes that have a migration, and not in entities, which a part's migration cannot enter. It costs two loads and a type test. That was not timed.
 
 ## Kept code

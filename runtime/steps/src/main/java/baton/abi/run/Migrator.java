@@ -152,7 +152,9 @@ final class Migrator {
         object,
         () -> {
           old.migrate(Migrator::isHidden);
-          checkWrites(old, stored, savepoint);
+          if (old.isMadeAnew()) {
+            requireUnchanged(stored, savepoint);
+          }
           if (object instanceof Entity entity
               && HiddenState.summaryOf(entity).dueMillis() != PendingSummary.NONE) {
             execution.refuseIfMigrating("a timer");
@@ -166,20 +168,12 @@ final class Migrator {
     return HiddenMembers.isField(field) && !field.equals(HiddenMembers.RUN_FIELD_PREFIX + "Result");
   }
 
-  /**
-   * A write to an object that awaits its migration would be lost in that. And whatever a
-   * constructor does to others, as to register its object, it has done for this one long ago.
-   */
-  private void checkWrites(OldObject old, OldObjects stored, int savepoint) {
-    if (execution.journal.savepoint() == savepoint) {
-      return;
-    }
-    for (Object changed : execution.journal.targetsSince(savepoint)) {
-      Migrations.refuseIfUnmigrated(execution, changed);
-      if (old.isMadeAnew() && stored.includes(changed)) {
-        throw execution.meter.unsupported(
-            "a constructor that changes a stored object. Copy that first, or write the migration as a method");
-      }
+  /** Whatever a constructor does to others, as to register its object, it has done long ago. */
+  private void requireUnchanged(OldObjects stored, int savepoint) {
+    if (execution.journal.savepoint() > savepoint
+        && execution.journal.targetsSince(savepoint).stream().anyMatch(stored::includes)) {
+      throw execution.meter.unsupported(
+          "a constructor that changes a stored object. Copy that first, or write the migration as a method");
     }
   }
 

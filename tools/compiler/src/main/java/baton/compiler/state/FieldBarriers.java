@@ -68,9 +68,21 @@ public final class FieldBarriers {
    */
   private final Set<FieldNode> guarded = new HashSet<>();
 
+  /**
+   * The classes with a migration, and their superclasses. Each use of their fields checks that the
+   * object does not await it. An entity needs no check, since its parts' migrations cannot enter
+   * it.
+   */
+  private final Set<ClassNode> migrated;
+
   private FieldBarriers(StateClasses classes) {
     this.classes = classes;
     hierarchy = classes.hierarchy;
+    migrated =
+        classes.all().stream()
+            .filter(type -> MigrationMethods.isDefinedIn(type) && !hierarchy.isEntity(type.name))
+            .flatMap(type -> hierarchy.superclasses(type.name).stream())
+            .collect(Collectors.toSet());
   }
 
   /** Returns the classes that declare a field whose reads are checked. */
@@ -127,19 +139,14 @@ public final class FieldBarriers {
     }
   }
 
-  /** An entity needs no such barrier, since the migrations of its parts cannot enter it. */
   private void guardUnmigrated() {
-    Set<ClassNode> owners =
-        classes.all().stream()
-            .filter(type -> MigrationMethods.isDefinedIn(type) && !hierarchy.isEntity(type.name))
-            .flatMap(type -> hierarchy.superclasses(type.name).stream())
-            .collect(Collectors.toSet());
-    for (Method method : owners.isEmpty() ? List.<Method>of() : classes.application.methods()) {
+    for (Method method : migrated.isEmpty() ? List.<Method>of() : classes.application.methods()) {
       for (AbstractInsnNode read :
           readsIn(
               method,
-              field -> owners.contains(field.owner()) && !field.node().name.startsWith("baton$"))) {
-        Code check = new Code().op(DUP).call(Migrations.class, "beforeReading");
+              field ->
+                  migrated.contains(field.owner()) && !field.node().name.startsWith("baton$"))) {
+        Code check = new Code().op(DUP).call(Migrations.class, "beforeUse");
         method.node().instructions.insertBefore(read, check.instructions());
       }
     }
@@ -255,7 +262,11 @@ public final class FieldBarriers {
     String barrier = guarded.contains(field) ? "beforeGuarded" : "before";
     field.access &= ~ACC_FINAL;
     Type fieldType = Type.getType(field.desc);
-    Code code = new Code().self().self().invoke(INVOKEVIRTUAL, type, "batonMark", "()J").push(slot);
+    Code code = new Code();
+    if (migrated.contains(type)) {
+      code.self().call(Migrations.class, "beforeUse");
+    }
+    code.self().self().invoke(INVOKEVIRTUAL, type, "batonMark", "()J").push(slot);
     code.self().field(GETFIELD, type.name, field.name, fieldType);
     if (Types.isReference(fieldType)) {
       code.load(fieldType, 1).call(Barriers.class, barrier + "Reference");

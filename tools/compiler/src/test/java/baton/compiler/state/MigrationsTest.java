@@ -567,6 +567,7 @@ class MigrationsTest {
         "total = cart.next.cents();",
         "total = cart.next.hashCode();",
         "cart.basis = 1;",
+        "cart.fee = 0;",
         "try { total = cart.fee; } catch (Throwable e) {}"
       })
   void aPartMayNotUseAnObjectThatIsMigratedAfterIt(String body) {
@@ -597,6 +598,39 @@ class MigrationsTest {
 
     assertThat(refusalOf(source.replace("BODY", body).replace("CART", cart)))
         .contains(cart.isEmpty() ? "Price" : "Cart", "that is not migrated yet");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "class Part | void migrate() { n += base; } | 12 0",
+        "class Part | Part(long n) { this.n = n + base; } | 12 0",
+        "static class Part extends RuntimeException | void migrate() { n++; } | 6 0",
+        "static class Part<T> | void migrate(long n) { more.add(n); } | 5 1",
+      })
+  void otherKindsOfClassAreMigrated(String head, String migration, String expected) {
+    assertMigrates(
+        """
+        class Holder {
+          long base = 7;
+          final Part part = new Part();
+          %s {
+            long n = 5;
+            «¦final List<Long> more = new ArrayList<>(); @Migration(2) %s»
+            Part() {}
+            public String toString() { return "" + OUTER; }
+          }
+        }
+        class Account extends Entity {
+          final Holder holder = new Holder();
+          Account(String key) { super(key); }
+          String show() { return holder.part.n + " "«¦ + holder.part.more.size()»; }
+        }
+        """
+            .formatted(head, migration)
+            .replace("OUTER", head.startsWith("static") ? "0" : "base"),
+        expected);
   }
 
   @Test
