@@ -210,7 +210,8 @@ final class KafkaSpool implements Spool {
             .setRecords(
                 MemoryRecords.withRecords(
                     Compression.NONE, new SimpleRecord(dateMillis, null, record)));
-    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(TIMEOUT_MILLIS);
+    // The only replica syncs before it answers, and this way keeps no list of waiting requests.
+    var request = new ProduceRequestData().setAcks((short) 1).setTimeoutMs(TIMEOUT_MILLIS);
     request
         .topicData()
         .add(
