@@ -74,12 +74,33 @@ class RestoredPositionsTest {
     assertThat(micros).isEqualTo(START_MICROS);
   }
 
+  @Test
+  void aBatchThatNobodyAwaitsSharesTheNextManifestOrIsCommittedLater() {
+    manifests = newWriter(0);
+    manifests.replayed(0, "", CompilerRelease.NEWEST);
+    strikeAll(0);
+    assertThat(jobs).isEmpty();
+
+    settle(BATCH_POSITIONS);
+    jobs.remove().run().run();
+    assertThat(manifests.settledPosition()).isEqualTo(2 * BATCH_POSITIONS);
+
+    strikeAll(2 * BATCH_POSITIONS);
+    runUntilIdle();
+    assertThat(manifests.settledPosition()).isEqualTo(3 * BATCH_POSITIONS);
+  }
+
   private void runFrom(long position) {
     manifests = newWriter(position);
     manifests.replayed(0, "", CompilerRelease.NEWEST);
     LongStream.range(0, BATCH_COUNT)
         .map(number -> position + number * BATCH_POSITIONS)
         .forEach(first -> settle(first));
+    runUntilIdle();
+    assertThat(commits).hasSize(BATCH_COUNT);
+  }
+
+  private void runUntilIdle() {
     while (!jobs.isEmpty() || !timers.isEmpty()) {
       if (jobs.isEmpty()) {
         micros = timers.element().dueMicros;
@@ -88,7 +109,11 @@ class RestoredPositionsTest {
         jobs.remove().run().run();
       }
     }
-    assertThat(commits).hasSize(BATCH_COUNT);
+  }
+
+  private void strikeAll(long first) {
+    manifests.placed(manifests.first().movedTo(first, 0, IdRules.NONE), first + BATCH_POSITIONS);
+    manifests.reportedUnawaited(first, new long[0], 0, LoggedBatch.UNKNOWN_RUNNER);
   }
 
   private void settle(long first) {

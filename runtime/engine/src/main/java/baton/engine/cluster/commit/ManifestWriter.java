@@ -35,6 +35,9 @@ public final class ManifestWriter {
   /** One for each of three log nodes. */
   private static final int OVERFLOWS_IN_FLIGHT = 3;
 
+  /** Snapshots, timers and effects wait for the settled position, so this is short. */
+  private static final long UNAWAITED_NANOS = 10_000_000;
+
   private final SchedulerContext context;
   private final InputAppends overflow;
   private final CopyRelief copyRelief;
@@ -165,6 +168,15 @@ public final class ManifestWriter {
     }
     queue.reported(firstPosition, sources, parts, digest, memoryBytes, runner);
     queue.nextManifest().ifPresent(this::recordInTime);
+  }
+
+  /**
+   * Likewise for a batch whose requests were all struck. Their next tries would wait behind its
+   * manifest, so it is given some time to share theirs. The gain is in journal page 473.
+   */
+  public void reportedUnawaited(long firstPosition, long[] sources, long digest, int runner) {
+    queue.reported(firstPosition, sources, List.of(), digest, 0, runner);
+    context.jobs().after(UNAWAITED_NANOS, () -> queue.nextManifest().ifPresent(this::recordInTime));
   }
 
   /** With spools it rather waits for a later manifest, since an append waits for every replica. */

@@ -92,6 +92,7 @@ final class BatchAppender {
             sources,
             parts,
             report.digest(),
-            PartCompression.plainBytesOf(report.input())));
+            PartCompression.plainBytesOf(report.input()),
+            !report.isAwaited()));
   }
 }

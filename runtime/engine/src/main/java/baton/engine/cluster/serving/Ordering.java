@@ -416,13 +416,17 @@ public final class Ordering {
     sequencer.reported(closed.firstPosition());
     sendOutput();
     long[] sources = closed.sources().stream().mapToLong(Long::longValue).toArray();
-    manifests.reported(
-        closed.firstPosition(),
-        sources,
-        closed.parts(),
-        closed.digest(),
-        InputReader.memoryBytesFor(closed.plainBytes()),
-        1 + worker);
+    if (closed.isUnawaited() && closed.parts().isEmpty()) {
+      manifests.reportedUnawaited(closed.firstPosition(), sources, closed.digest(), 1 + worker);
+    } else {
+      manifests.reported(
+          closed.firstPosition(),
+          sources,
+          closed.parts(),
+          closed.digest(),
+          InputReader.memoryBytesFor(closed.plainBytes()),
+          1 + worker);
+    }
     if (wasReserving) {
       context
           .ready()

@@ -38,14 +38,19 @@ public sealed interface SchedulerControl {
   @Tag(2)
   record CutReplay() implements SchedulerControl {}
 
-  /** A {@link BatchReport} whose input is inline, or else in the log. */
+  /**
+   * A {@link BatchReport} whose input is inline, or else in the log.
+   *
+   * @param isUnawaited false from a worker of 0.3.1, and ignored by one
+   */
   @Tag(3)
   record Closed(
       @Tag(1) long firstPosition,
       @Tag(2) List<Long> sources,
       @Tag(3) List<Payload> parts,
       @Tag(4) long digest,
-      @Tag(5) int plainBytes)
+      @Tag(5) int plainBytes,
+      @Tag(6) boolean isUnawaited)
       implements SchedulerControl {}
 
   /** The sender holds so many changes that the snapshot of that number should be cut at once. */

@@ -54,7 +54,8 @@ public final class BatchInput {
     part.addUndigested(type.number(), key);
   }
 
-  public BatchReport close(BatchSources sources) {
-    return new BatchReport(firstPosition, sources.toArray(), part.takeCompressedPart(), digest);
+  public BatchReport close(BatchSources sources, boolean isAwaited) {
+    return new BatchReport(
+        firstPosition, sources.toArray(), part.takeCompressedPart(), digest, isAwaited);
   }
 }

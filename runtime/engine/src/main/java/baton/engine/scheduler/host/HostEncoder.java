@@ -78,7 +78,7 @@ public final class HostEncoder {
               parcel.hostWait));
     }
     batch.writes.addTo(input);
-    return input.close(batch.sources);
+    return input.close(batch.sources, !batch.finished.isEmpty());
   }
 
   private void sendHome(HostedSlot slot, Parcel parcel) {

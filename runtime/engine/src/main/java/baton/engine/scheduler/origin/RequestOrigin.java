@@ -499,6 +499,7 @@ public final class RequestOrigin {
     List<Loan> luggage = codec.luggageOf(arrived.ticket());
     long position = arrived.ticket().position();
     counters.increment(SchedulerCounter.STANDS);
+    standing.hasAnswers = true;
     if (request.score != null) {
       request.score.room.stood(request, standing.batch.firstPosition(), luggage.size());
       if (request.score.room.hasUncommitted()) {
@@ -697,7 +698,7 @@ public final class RequestOrigin {
   private void reportIfComplete(StandingBatch standing) {
     if (standing.undecidedCount == 0 && standing.awaitedDigestCount == 0) {
       unreported.remove(standing.batch.firstPosition());
-      reports.add(standing.input.close(standing.sources));
+      reports.add(standing.input.close(standing.sources, standing.hasAnswers));
     }
   }
 

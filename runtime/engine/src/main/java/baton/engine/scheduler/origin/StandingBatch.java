@@ -25,6 +25,7 @@ final class StandingBatch {
   int epoch;
   long deadlineNanos;
   int undecidedCount;
+  boolean hasAnswers;
   BatchInput input;
   BatchSources sources;
 
