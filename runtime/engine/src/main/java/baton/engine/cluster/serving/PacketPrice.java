@@ -10,11 +10,14 @@ package baton.engine.cluster.serving;
  * distance, that overstates it, but each hop is then slow anyway. The gain is in journal page 470.
  */
 final class PacketPrice {
-  /** A round trip is two sends and two receipts. */
-  private static final int COSTS_IN_A_ROUND_TRIP = 4;
+  /** A ping and its answer are two messages, and most of their time is that of waking threads. */
+  private static final int COSTS_IN_A_ROUND_TRIP = 8;
 
-  /** It takes the least of this many round trips, since any of them may have met a pause. */
-  static final int SAMPLE_COUNT = 16;
+  /**
+   * It goes by the quickest of the last this many to twice this many round trips. Under load most
+   * of them wait for a processor, which the idle time already shows.
+   */
+  static final int SAMPLE_COUNT = 512;
 
   /** A turn wakes other threads, even on a worker that has no peer. */
   static final long MIN_COST_NANOS = 10_000;
@@ -40,8 +43,10 @@ final class PacketPrice {
 
   void noteRoundTrip(long nanos) {
     leastRoundTripNanos = Math.min(leastRoundTripNanos, nanos);
+    long measuredNanos = Math.max(MIN_COST_NANOS, leastRoundTripNanos / COSTS_IN_A_ROUND_TRIP);
+    costNanos = Math.min(costNanos, measuredNanos);
     if (++sampleCount == SAMPLE_COUNT) {
-      costNanos = Math.max(MIN_COST_NANOS, leastRoundTripNanos / COSTS_IN_A_ROUND_TRIP);
+      costNanos = measuredNanos;
       leastRoundTripNanos = Long.MAX_VALUE;
       sampleCount = 0;
     }

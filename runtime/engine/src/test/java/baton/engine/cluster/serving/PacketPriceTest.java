@@ -18,7 +18,7 @@ class PacketPriceTest {
 
   @Test
   void thePriceRisesAsTheIdleTimeShrinks() {
-    measure(80_000);
+    measure(160_000);
 
     assertThat(afterAPeriod(100)).isEqualTo(20_000);
     assertThat(afterAPeriod(25)).isEqualTo(80_000);
@@ -27,7 +27,7 @@ class PacketPriceTest {
 
   @Test
   void aSlowNetworkKeepsThePriceHighOnAnIdleWorker() {
-    measure(80_000);
+    measure(160_000);
     measure(2_000_000);
 
     assertThat(afterAPeriod(100)).isEqualTo(MAX_NANOS);
@@ -35,8 +35,8 @@ class PacketPriceTest {
 
   @Test
   void aPingThatMeetsAPauseChangesNothing() {
+    price.noteRoundTrip(160_000);
     price.noteRoundTrip(50_000_000);
-    measure(80_000);
 
     assertThat(afterAPeriod(100)).isEqualTo(20_000);
   }
