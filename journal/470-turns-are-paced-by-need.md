@@ -1,0 +1,50 @@
+# Turns are paced by need
+
+```sh
+bin/baton bench --workers 10 --scale 0.05 --bulk 100 --in-flight 100000 --rate 213000,450000
+```
+
+## The problem
+
+A [turn](194-frames-threads-and-manifests.md) took 250 µs for each peer message that it sent, so 2.5 ms among ten workers. That suits machines whose tunnel spends 140 µs on a message, and [shorter turns were slower there](256-where-a-sale-waits.md#our-wrong-guesses).
+On one host a message costs about 16 µs, and a sale waited for about ten turns or parts of one.
+
+## The options
+
+| what tells the cost of a message | |
+| --- | --- |
+| A setting | No default suits both |
+| The time that `send` takes | A tunnel does its work in another process, after `send` has returned. Not built |
+| One unanswered bundle on each link, as in Nagle's rule | It needs acknowledgments, and two paced ends slow each other down. Not built |
+| **The round trip of the pings that workers send anyway** | It includes the kernel, a tunnel and the receiver. It also includes mere distance, where turns then stay as long as before |
+
+`PacketPrice` divides that cost by the share of the last 20 ms in which the engine thread was idle. So messages take about as much time as is left idle, and a full thread is paced as before. `frameMicros` is now only the most that a message may be given.
+A worker counts messages as dear until a ping has come back.
+
+## What was measured
+
+A scratch build changed the pace within one running cluster, and stamped one request in 8 to 32 at each stop. [Its patch and scripts](prototypes/wait-trace.patch) are kept. Each line is one stage of 6 or 7 s.
+
+Three workers, the log and the driver on five cores, at 30,000 a second. These are a cold checkout's medians in ms:
+
+| | µs for a message | travel | positions | run | packets in 100 requests | engine thread, µs a sale |
+| --- | --- | --- | --- | --- | --- | --- |
+| fixed | 250 | 6.4 | 3.3 | 2.0 | 15 | 28 |
+| a quarter of the least of 16 pings | 102 | 2.7 | 1.1 | 1.0 | 24 | 31 |
+
+The first ran earlier, with a busier JIT, so this overstates the gain.
+
+Ten workers on 32 cores, at 213,000. The cores waited 223 s for their host, and the stages grew warmer in this order:
+
+| | median, ms | packets in 100 requests | engine thread, µs a sale | all threads |
+| --- | --- | --- | --- | --- |
+| a quarter of the least of 16 pings | 139 | 16 | 31.4 | 94.0 |
+| half of that | 97 | 31 | 34.0 | 94.6 |
+| twice that | 120 | 9 | 26.8 | 83.8 |
+| the peak, fixed | 271,000 sold | | | 79.1 |
+| the peak, by need | 278,000 sold | | | 78.0 |
+
+## Our wrong guess
+
+**"A quarter of a ping is the cost of a message."** The first two rows put it at 17 µs, yet workers sent only half as many again as at the fixed pace, which was 11 in 100. A ping wakes three sleeping threads, and under load each waits for a processor. So the price stayed near its cap where it was meant to fall.
+It is now an eighth of the quickest of the last 512 to 1,024 pings. A round trip of 2 ms still gives the cap.
