@@ -278,7 +278,7 @@ final class HttpRouter {
       backend.probed();
     }
     if (backend.isDraining()) {
-      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is leaving");
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is leaving or resting");
     } else if (!backend.isReady()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is not serving transactions");
     } else if (!budget.hasRoomForSmallRequest()) {

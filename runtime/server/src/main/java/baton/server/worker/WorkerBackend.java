@@ -87,13 +87,13 @@ final class WorkerBackend implements Backend {
   public boolean isReady() {
     return engine.hasServedWithin(LONGEST_READY_PAUSE)
         && !isDraining()
-        && !engine.status().isResting()
         && !stalls.isStalled(System.nanoTime());
   }
 
   @Override
   public boolean isDraining() {
-    return departure.hasBegun();
+    return departure.hasBegun()
+        || (engine.status() instanceof WorkerStatus status && status.isResting());
   }
 
   @Override

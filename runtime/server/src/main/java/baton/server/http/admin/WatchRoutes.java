@@ -47,7 +47,7 @@ public final class WatchRoutes {
     if (exchange.head.method().equals(HttpMethod.HEAD)) {
       throw Refusal.malformed("a watch has no end, so use GET");
     } else if (backend.isDraining()) {
-      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is leaving");
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is leaving or resting");
     } else if (!watches.hasRoom()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker has as many watchers as it takes");
     }

@@ -36,7 +36,7 @@ public interface Backend {
   /** Whether a load balancer should send it calls. */
   boolean isReady();
 
-  /** Whether it is about to leave. It still serves then, but its clients should go elsewhere. */
+  /** Whether its clients should go elsewhere: it is about to leave, or rests since it is slow. */
   default boolean isDraining() {
     return false;
   }
