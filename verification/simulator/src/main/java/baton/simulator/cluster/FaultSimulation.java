@@ -323,10 +323,9 @@ public final class FaultSimulation {
           raiseBudgetIfNeeded();
           return condition.getAsBoolean();
         };
-    // A member that stays away is a fault that lasts for as long as the others must wait for it.
     if (!eventLoop.runUntil(withAWorker, micros)
         && !eventLoop.runUntil(
-            withAWorker, Math.max(0, cluster.awaitsWorkersUntil + micros - eventLoop.now()))) {
+            withAWorker, Math.max(0, cluster.coldStartWait.endsAt() + micros - eventLoop.now()))) {
       eventLoop.trace("settings", cluster.settings.toString());
       cluster
           .processes()

@@ -49,10 +49,7 @@ final class SimulatedCluster {
 
   Consumer<LifecycleEvent> noticeObserver = _ -> {};
 
-  /**
-   * Until then a leader may serve nobody on purpose, since a missing member's disk could object.
-   */
-  long awaitsWorkersUntil;
+  final ColdStartWait coldStartWait;
 
   BiConsumer<DelayKind, String> delayObserver = (_, _) -> {};
 
@@ -90,6 +87,7 @@ final class SimulatedCluster {
 
   SimulatedCluster(EventLoop eventLoop, Settings settings, SimulatedReleases releases) {
     this.eventLoop = eventLoop;
+    coldStartWait = new ColdStartWait(eventLoop);
     this.settings = settings;
     this.releases = releases;
     poisonRequests = new PoisonRequests(eventLoop);

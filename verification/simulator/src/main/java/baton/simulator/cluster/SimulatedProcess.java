@@ -74,6 +74,7 @@ final class SimulatedProcess implements Platform {
     this.machine = machine;
     environment = machine.environment.get();
     cluster.foundOnce();
+    cluster.coldStartWait.started(machine);
     eventLoop = cluster.eventLoop;
     clockOriginNanos = eventLoop.random.nextLong() >> 4;
     member =
@@ -309,9 +310,13 @@ final class SimulatedProcess implements Platform {
     if (notice == LifecycleEvent.REQUEST_FAILED) {
       cluster.poisonRequests.requirePoisonRequestIn(detail);
     }
-    if (notice == LifecycleEvent.AWAITING_WORKERS) {
-      cluster.awaitsWorkersUntil =
-          eventLoop.now() + worker.settings().membership().coldStartMillis() * MILLI;
+    switch (notice) {
+      case CLAIM_WON -> cluster.coldStartWait.claimWon();
+      case AWAITING_WORKERS ->
+          cluster.coldStartWait.announced(
+              detail, cluster.machines, worker.settings().membership().coldStartMillis() * MILLI);
+      case ENTERED_GENERATION -> cluster.coldStartWait.end();
+      default -> {}
     }
     cluster.noticeObserver.accept(notice);
   }

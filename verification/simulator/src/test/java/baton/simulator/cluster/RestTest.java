@@ -159,6 +159,7 @@ class RestTest extends ClusterFixture {
 
   private void assertDismissedWithNothingReplayed(SimulatedMachine victim, Runnable slowness) {
     int workerCount = memberNames().size();
+    long slowUntil = eventLoop.now() + LONG_FAULT;
     slowness.run();
     serveFor(15 * SECOND);
 
@@ -166,6 +167,10 @@ class RestTest extends ClusterFixture {
     assertThat(notices)
         .contains(LifecycleEvent.DISMISSED_AS_SLOW)
         .doesNotContain(LifecycleEvent.REPLAYING, LifecycleEvent.BEGAN_REST);
+
+    eventLoop.runFor(slowUntil - eventLoop.now());
+    assertThat(count(LifecycleEvent.CLAIM_WON)).as("it stays out while it is slow").isEqualTo(1);
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
   }
 
   private void formAndServe(int workerCount) {
