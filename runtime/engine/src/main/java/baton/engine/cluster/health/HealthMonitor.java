@@ -27,9 +27,6 @@ import java.util.TreeMap;
 public final class HealthMonitor {
   static final int WINDOWS_IN_SLOWNESS = 10;
 
-  /** More than any one pause counts. Pauses for a thirteenth of the time add up to this. */
-  private static final long MIN_PAUSES_LIMIT_MILLIS = 150;
-
   private final MembershipSettings settings;
   private final WorkerClock clock;
   private final ClusterClock clusterClock;
@@ -115,7 +112,7 @@ public final class HealthMonitor {
               speed,
               probe.reachability(hasLogTrouble),
               stalledPercent,
-              100 * pausesMillis / pausesLimitMillis(),
+              100 * pausesMillis / settings.pausesLimitMillis(),
               hasRestedEnough));
       report();
     }
@@ -136,15 +133,6 @@ public final class HealthMonitor {
               subtree(),
               clusterClock.readings()));
     }
-  }
-
-  /** It grows with {@code slownessMillis}, so that one setting makes a cluster more patient. */
-  private long pausesLimitMillis() {
-    return Math.max(
-        MIN_PAUSES_LIMIT_MILLIS,
-        MIN_PAUSES_LIMIT_MILLIS
-            * settings.slownessMillis()
-            / MembershipSettings.DEFAULT.slownessMillis());
   }
 
   private void closeWindow(long millis) {

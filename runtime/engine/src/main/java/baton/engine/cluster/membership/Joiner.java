@@ -238,11 +238,13 @@ public final class Joiner {
   }
 
   /**
-   * Some clusters are far apart throughout, so latency is held against a worker only after it has
-   * been dismissed.
+   * Some clusters are far apart or paused throughout, so that is held against a worker only after
+   * it has been dismissed.
    */
   private boolean isWell() {
-    return joinProbe.isPrompt() && (joinProbe.isNear() || !membership.wasDismissed());
+    boolean isFit =
+        joinProbe.isNear() && 2 * clock.recentPausesMillis() < settings.pausesLimitMillis();
+    return joinProbe.isPrompt() && (isFit || !membership.wasDismissed());
   }
 
   private void consult() {

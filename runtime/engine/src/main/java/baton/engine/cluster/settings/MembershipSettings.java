@@ -55,6 +55,9 @@ public record MembershipSettings(
                 + "that kept its disk, which would show if the log had lost requests.")
         @Range(min = 0)
         int coldStartMillis) {
+  /** More than any one pause counts. Pauses for a thirteenth of the time add up to this. */
+  private static final long MIN_PAUSES_LIMIT_MILLIS = 150;
+
   public static final MembershipSettings DEFAULT =
       new MembershipSettings(
           /* expectedWorkers= */ 1,
@@ -88,5 +91,14 @@ public record MembershipSettings(
     if (silenceMillis < 2L * heartbeatMillis) {
       throw new InvalidSetting("silenceMillis must be at least twice heartbeatMillis.");
     }
+  }
+
+  /**
+   * A worker is slow once its recent pauses add up to this. It grows with {@code slownessMillis},
+   * so that one setting makes a cluster more patient.
+   */
+  public long pausesLimitMillis() {
+    return Math.max(
+        MIN_PAUSES_LIMIT_MILLIS, MIN_PAUSES_LIMIT_MILLIS * slownessMillis / DEFAULT.slownessMillis);
   }
 }
