@@ -1,0 +1,59 @@
+# A slow worker rests
+
+**To repeat it:** `bin/baton bench --workers 10 --scale 0.05 --bulk 100 --rate 213000 --seconds 12 --fault noise:leader@3`, and likewise `hot` and `worker`. `RestTest` has it in simulated time.
+
+## The problem
+
+A worker that is stopped for 20 to 200 ms at random, a third of the time, [raised the p99](results/opening-and-noise.md#noise) from about 110 ms to 473 to 1,335, and was never found. Its thread was held up for 33% of the time, and the signal needed 40%, for four seconds.
+Where a worker was found, as [on 16 machines](510-where-the-time-goes-on-sixteen-machines.md), it was treated as dead: a replay of 0.7 to 3.7 s, new standbys for a tenth of the state, and another copy at its return.
+
+## What to measure
+
+| option | verdict |
+| --- | --- |
+| A lower limit on the engine thread's held-up time | It also counts collections, page faults and waits for a core, which all come with the load. The hot host has the most of those, so it needs seconds of evidence |
+| Round trips of pings | Ten samples a second, and they blame both ends |
+| **A thread that only sleeps, and notes how late it wakes** | Chosen. Intervals with a collection are left out, so the load has no part in it. An idle worker measures the same, which also tells when it is well |
+
+Each pause of 15 ms or more adds at most 100 ms to a sum that fades in 2 s. A worker is slow at 150 ms and four times the median. So one pause is never enough, however long, and a pause of all machines raises the median first.
+The thread costs about 0.6% of a core. The other four signals stay, since each has a cause that this one cannot see. All five now lead to the same response.
+
+## What to do about it
+
+| option | verdict |
+| --- | --- |
+| Three steps: the lead, then hot objects and clients, then partitions | The design's plan, and not built. A batch of 100 calls needs nearly every owner, and a noisy worker with only partitions still gave 473 to 774 ms. So the first two steps would each cost a pause and miss the target |
+| A planned leave | One rule for all sizes of cluster, but it copies a fifth of a worker's data twice, and leaves it with one copy meanwhile |
+| **It changes roles with its standbys, and stays a member** | Chosen. Nothing is copied or replayed, either way. Only snapshots and later changes still wait for it |
+
+In a grid every member relays, and before version 17 the roster cannot say who rests. There the same plan drains the generation, and the worker is then dismissed with nothing to replay.
+
+A plan now also waits until each standby that it promotes is whole. That replaced the rule which spared a slow worker with an only copy, and also mends a leave soon after a failover.
+
+## The result
+
+One run each on a quiet host of 32 cores, at 213,000 requests a second, after a warm-up of 25 s and no rehearsal. That build did not yet [hand on hot objects](494-what-outlives-a-generation.md). Each had one change of generation, and its audit passed.
+
+| noise at | the p99 in ms of the second before, and of each second of noise | the longest gap in answers | before this work, from the third second |
+| --- | --- | --- | --- |
+| the leader | 113; 286, 749, 1,507, 2,539, 2,523, 1,417, 946, 272, 128 | 0.23 s | 897 to 1,335 |
+| the hot host | 92; 376, 692, 917, 182, 149, 101, 96, 123, 91 | 0.16 s | 881 to 1,155 |
+| another worker | 101; 514, 843, 1,155, 143, 169, 100, 92, 103, 99 | 0.17 s | 473 to 774 |
+
+**The ordinary worker met its target, the hot host missed it by one second, and the leader by six.** The leader's was the first change in those processes' lives, and the compiler took 17.5 µs a sale in that run.
+
+## What the simulator found
+
+One seed in nine has a noisy worker, and then a second.
+
+- **Rests and dismissals shared one count of repeats.** A rest and then a bad link kept a worker out for 80 s. They are counted apart.
+- **A partition whose standby rested too** could get an owner in that standby's zone.
+- **Slowness that follows a partition** made two of five rest at once. Now nobody sheds while a resting worker is well.
+- **A dismissed worker came back** while its pauses still counted, and was dismissed again at once. It now waits until they have faded.
+- **The comparison of round trips** dismissed a resting worker that was merely far away. It now leaves resting workers out. It is the last detector that treats slowness as a crash, and stays since nothing else sees lost packets.
+
+## What is left
+
+- **Steady theft of a machine's time** makes no long pauses. It shows only as a slow network, and a hot object stays on a machine that loses 28% while others lose none. Hosts could be chosen by their machines' stolen time. This machine has none to test that with.
+- Nobody rests in a cluster of over 24 workers. Its grid would have to be laid over the working members alone.
+- No half-hour without faults was run.
