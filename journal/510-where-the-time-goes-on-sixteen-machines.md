@@ -56,3 +56,11 @@ A request needs three round trips and one sync: the client's, the way from its o
 We had guessed that the opening would be much better here than on one host, and that workers would be busy at the peak. Both were wrong.
 
 The driver's own summary of these runs was all zeros, since it did not send the admin token to `/metrics`.
+
+## The next questions
+
+The rehearsal, spools, resting and the shorter way to a host were each built on one host, where noise is a signal that stops a process. Stolen time is continuous, and packets are dear. So:
+
+1. Does the opening keep up at scale 1, where the stores are large and the loading leaves little time to rehearse?
+2. Do spools hide a log node that loses much of its time?
+3. Do the right workers rest, and does that gain more than it costs?
