@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  */
 public final class KeyCheck {
   private static final String ADVICE =
-      " Leave the old code as it was, and fill a new field that uses the new code. Or change the entity first, so that both versions agree on it.";
+      " Leave the old code as it was, and fill a new field that uses the new code. Or change the entity first, so that both versions agree on it, as by migrating the elements into a list in an earlier deploy.";
 
   private final Sandbox old;
   private final Sandbox next;

@@ -31,7 +31,4 @@ public @interface CompiledMigration {
 
   /** The superclasses that have a migration which this one does not call. */
   String[] skipped();
-
-  /** Whether it may do more with a collection than copy it. */
-  boolean searches();
 }

@@ -67,14 +67,12 @@ public final class KindCensus {
   }
 
   /**
-   * Forgets the collections that migrations have used up, which no code will search again, and
-   * notes those that they have made. A copy of a sorted collection may have kept its order.
+   * Notes the collections that migrations have made, whose keys a later one may have changed. Those
+   * that they have used up still count, since they may have searched them.
    *
    * @param remaining by identity, all that the migrated entity holds
-   * @param wereSearched whether the migrations may have searched them, so that they still count
    */
-  public void afterMigrations(Set<Object> remaining, boolean wereSearched) {
-    collections.values().removeIf(each -> !wereSearched && !remaining.contains(each));
+  public void afterMigrations(Set<Object> remaining) {
     Set<Object> known = Collections.newSetFromMap(new IdentityHashMap<>());
     known.addAll(collections.values());
     remaining.stream()

@@ -33,10 +33,6 @@ public final class OldObject {
     return object;
   }
 
-  public boolean maySearchCollections() {
-    return layout.migration.searches();
-  }
-
   public boolean isMadeAnew() {
     return layout.migration.source().equals(CompiledMigration.CONSTRUCTOR);
   }

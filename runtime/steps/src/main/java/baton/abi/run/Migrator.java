@@ -124,7 +124,7 @@ final class Migrator {
       throw new MigrationFailed("the result cannot be stored: " + problem.getMessage(), problem);
     }
     if (census != null) {
-      census.afterMigrations(remaining, parts.stream().anyMatch(OldObject::maySearchCollections));
+      census.afterMigrations(remaining);
     }
     return out.toByteArray();
   }

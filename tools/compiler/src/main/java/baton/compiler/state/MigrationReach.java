@@ -17,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -26,15 +25,6 @@ import org.objectweb.asm.tree.MethodInsnNode;
 
 /** What a migration of stored objects may do, itself or through what it calls. */
 public final class MigrationReach {
-  private static final Pattern COLLECTION =
-      Pattern.compile("(java/util|kotlin/collections)/[^$]*(Map|Set|Collection|Queue|List)[^$]*");
-
-  /** These copy or count the elements, and so miss none in a collection that is out of order. */
-  private static final Set<String> COPYING =
-      Set.of(
-          "<init> add addAll copyOf entrySet forEach isEmpty iterator keySet merge of put putAll size stream toArray values"
-              .split(" "));
-
   private final Hierarchy hierarchy;
   private final Method migration;
   private final List<Field> ownFields;
@@ -103,14 +93,6 @@ public final class MigrationReach {
             .flatMap(type -> MigrationMarks.latestOf(type).stream())
             .filter(inherited -> !methods.contains(inherited))
             .map(inherited -> Names.binary(inherited.owner().name))
-            .toList(),
-        "searches",
-        methods.stream()
-            .flatMap(method -> Instructions.calls(method.node()).stream())
-            .anyMatch(MigrationReach::maySearch));
-  }
-
-  private static boolean maySearch(MethodInsnNode call) {
-    return COLLECTION.matcher(call.owner).matches() && !COPYING.contains(call.name);
+            .toList());
   }
 }

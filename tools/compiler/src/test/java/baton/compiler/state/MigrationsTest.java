@@ -530,18 +530,32 @@ class MigrationsTest {
   }
 
   @Test
-  void aSortedSetWhoseOrderChangesMayBeCopiedIntoANewField() {
-    assertMigrates(
+  void aSortedSetGetsANewOrderByWayOfAList() {
+    String first =
         """
-        «¦@Migration(2)» enum Size { «S, L¦L, S» }
+        enum Size { S, L }
         class Account extends Entity {
-          final Set<Size> «sizes = new TreeSet<>(List.of(Size.values()))¦sorted = new TreeSet<>()»;
+          «Set<Size> sizes = new TreeSet<>(List.of(Size.values()));¦List<Size> list;»
           Account(String key) { super(key); }
-          «¦@Migration(2) void migrate(Set<Size> sizes) { for (Size each : sizes) sorted.add(each); }»
-          String show() { return "" + «sizes¦sorted»; }
+          «¦@Migration(2) void migrate(Set<Size> sizes) { list = new ArrayList<>(sizes); }»
+          String show() { return "" + «sizes¦list»; }
         }
-        """,
-        "[L, S]");
+        """;
+    String last =
+        """
+        @Migration(2) enum Size { L, S }
+        class Account extends Entity {
+          Set<Size> sorted;
+          Account(String key) { super(key); }
+          @Migration(3) void migrate(List<Size> list) { sorted = new TreeSet<>(list); }
+          String show() { return "" + sorted; }
+        }
+        """;
+    assertMigrates(first, "[S, L]");
+
+    assertThat(deploys.deploy(version(last, 2))).isEmpty();
+
+    assertThat(show()).isEqualTo("[L, S]");
   }
 
   @Test
@@ -554,6 +568,22 @@ class MigrationsTest {
           Account(String key) { super(key); }
           «¦@Migration(2) void migrate(Set<Size> sizes) { small = sizes.contains(Size.S); }»
           String show() { return ""; }
+        }
+        """;
+    assertThat(refusalOf(source)).contains("no longer in order");
+  }
+
+  /** The merge misses its key and adds it again, and the copy then keeps only one of the two. */
+  @Test
+  void soIsAChangeToOneThatIsThenCopied() {
+    String source =
+        """
+        «¦@Migration(2)» enum Size { «S, M, L¦L, M, S» }
+        class Account extends Entity {
+          «Map<Size, Integer> counts = new TreeMap<>(Map.of(Size.S, 5, Size.M, 6, Size.L, 7));¦Map<Size, Integer> stock;»
+          Account(String key) { super(key); }
+          «¦@Migration(2) void migrate(Map<Size, Integer> counts) { counts.merge(Size.S, 1, Integer::sum); stock = new HashMap<>(counts); }»
+          String show() { return "" + «counts¦stock».get(Size.S); }
         }
         """;
     assertThat(refusalOf(source)).contains("no longer in order");
@@ -668,15 +698,19 @@ class MigrationsTest {
   }
 
   @Test
-  void aCopyThatKeepsTheOldOrderIsRefused() {
+  void aNewSetThatIsOutOfOrderIsRefused() {
     String source =
         """
-        «¦@Migration(2)» enum Size { «S, L¦L, S» }
+        class Rank implements Comparable<Rank> {
+          int n;
+          Rank(int n) { this.n = n; }
+          public int compareTo(Rank other) { return n - other.n; }
+        }
         class Account extends Entity {
-          «TreeSet<Size> sizes = new TreeSet<>(List.of(Size.values()));¦TreeSet<Size> sorted;»
+          «List<Rank> ranks = new ArrayList<>(List.of(new Rank(1), new Rank(2)));¦Set<Rank> sorted;»
           Account(String key) { super(key); }
-          «¦@Migration(2) void migrate(TreeSet<Size> sizes) { sorted = new TreeSet<>(sizes); }»
-          String show() { return "" + «sizes¦sorted»; }
+          «¦@Migration(2) void migrate(List<Rank> ranks) { sorted = new TreeSet<>(ranks); ranks.getFirst().n = 3; }»
+          String show() { return ""; }
         }
         """;
     assertThat(refusalOf(source)).contains("out of order");
