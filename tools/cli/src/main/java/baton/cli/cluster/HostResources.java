@@ -58,6 +58,7 @@ record HostResources(int cores, long memoryMegabytes) {
         "-XX:-UseParallelGC",
         "-XX:+UseSerialGC",
         "-XX:ReservedCodeCacheSize=32m",
+        "-XX:MetaspaceSize=20m",
         "-XX:-UseTransparentHugePages");
   }
 
