@@ -18,6 +18,9 @@ final class KeyPools {
   private final Map<String, Long> countsByType = new HashMap<>();
   private Set<String> closedTypes = Set.of();
 
+  /** Only this many of each pool's first keys are drawn, since each new one must be fetched. */
+  private int reach = 16;
+
   KeyPools(Random random) {
     this.random = random;
   }
@@ -68,8 +71,12 @@ final class KeyPools {
           Long.toString((long) first + random.nextInt(count));
       case CallPattern.Fresh _ -> freshText();
       case CallPattern.KeyOf(String typeName) ->
-          keysOf(typeName).get(random.nextInt(keysOf(typeName).size()));
+          keysOf(typeName).get(random.nextInt(Math.min(reach, keysOf(typeName).size())));
     };
+  }
+
+  void reachFurther() {
+    reach++;
   }
 
   String freshText() {

@@ -2,6 +2,7 @@ package baton.server.rehearsal;
 
 import baton.abi.values.RunnerThread;
 import baton.server.net.PeerQuery;
+import baton.server.timing.Schedstat;
 import baton.server.worker.RunningWorker;
 import baton.server.worker.StateSampler;
 import baton.server.worker.Warmth;
@@ -34,7 +35,7 @@ public final class Rehearsal {
 
   private static final long MIN_FREE_DISK_BYTES = 2L << 30;
 
-  /** Another process may take a port that a round has chosen, but a bug would come back. */
+  /** A full disk may pass, but a bug would come back. */
   private static final int MAX_FAILURES_IN_A_ROW = 3;
 
   private static final int ROUNDS_FOR_A_FAILOVER = 4;
@@ -43,6 +44,10 @@ public final class Rehearsal {
   private static final double SETTLED_SHARE = 0.35;
 
   private static final int SETTLED_ROUND_COUNT = 3;
+
+  /** A short script leaves the compiler idle long before each busy method has been hot enough. */
+  private static final int MIN_CALL_COUNT = 250_000;
+
   private static final int MAX_SILENT_ROUNDS = 4;
 
   /**
@@ -54,13 +59,15 @@ public final class Rehearsal {
   private final RunningWorker worker;
   private final RehearsalSettings settings;
   private final QuietWatch quiet;
+  private final Schedstat engineTimes;
   private final CompilationMXBean jit = ManagementFactory.getCompilationMXBean();
   private Subject rehearsed;
 
   private Rehearsal(RunningWorker worker, RehearsalSettings settings) {
     this.worker = worker;
     this.settings = settings;
-    quiet = new QuietWatch(worker);
+    quiet = new QuietWatch(worker::status, System.nanoTime());
+    engineTimes = worker.newEngineSchedstat();
   }
 
   /**
@@ -100,7 +107,10 @@ public final class Rehearsal {
   /** Returns whether it has played one to its end. */
   private boolean rehearseIfDue() throws IOException, InterruptedException {
     Program program = worker.backend().program();
-    if (!quiet.isQuiet() || program == null || program.isOutdated()) {
+    if (!quiet.isQuiet(System.nanoTime())
+        || program == null
+        || program.isOutdated()
+        || worker.backend().isDraining()) {
       return false;
     }
     Subject present = new Subject(program, program.storedKinds());
@@ -114,10 +124,11 @@ public final class Rehearsal {
       long startNanos = System.nanoTime();
       BooleanSupplier isUndisturbed =
           () ->
-              quiet.isQuietSince(startNanos)
+              quiet.isQuietSince(startNanos, System.nanoTime())
+                  && !worker.backend().isDraining()
                   && worker.backend().program() == program
                   && !copies.hasQueuedThreads();
-      if (rehearse(program, isUndisturbed)) {
+      if (rehearse(program, new Pace(isUndisturbed, () -> engineTimes.read().queued()))) {
         rehearsed = present;
       }
       return present.equals(rehearsed);
@@ -140,49 +151,58 @@ public final class Rehearsal {
   }
 
   /** Returns false if it was disturbed. */
-  private boolean rehearse(Program program, BooleanSupplier isUndisturbed)
-      throws IOException, InterruptedException {
+  private boolean rehearse(Program program, Pace pace) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Optional<StateSampler.View> stores = worker.storedState().join();
     if (stores.isEmpty()) {
       return false;
     }
-    Script script = writeScript(program.forScratchState(), stores.get(), isUndisturbed);
+    Script script = writeScript(program.forScratchState(), stores.get(), pace);
     LOG.debug("The script has {}", script.countsByWorkflow());
     if (script.calls().isEmpty()) {
-      LOG.debug("No call was found that fits a rehearsal's limits.");
-      return isUndisturbed.getAsBoolean();
+      return pace.mayGoOn(); // It was disturbed, or no call fits a rehearsal's limits.
     }
     long callCount = 0;
-    for (int number = 1, settledCount = 0; isUndisturbed.getAsBoolean(); number++) {
-      Duration time = Duration.ofNanos(System.nanoTime() - startNanos);
+    for (int number = 1, settledCount = 0; pace.mayGoOn(); number++) {
+      Duration time = Duration.ofNanos(pace.activeNanos());
       if (settledCount == SETTLED_ROUND_COUNT
           || (callCount > 0 && time.compareTo(settings.longest()) >= 0)) {
-        LOG.info("warm: rehearsed {} calls in {} s", callCount, time.toSeconds());
+        long seconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+        LOG.info(
+            "warm: rehearsed {} calls in {} s, {} s of which were pauses",
+            callCount,
+            seconds,
+            seconds - time.toSeconds());
         return true;
       } else if (callCount == 0 && number > MAX_SILENT_ROUNDS) {
         throw new IOException("The scratch cluster has answered no call.");
       }
-      long roundNanos = System.nanoTime();
+      long roundNanos = pace.activeNanos();
       long compiledMillis = jit.getTotalCompilationTime();
       boolean hasFailover = number % ROUNDS_FOR_A_FAILOVER == 2;
-      callCount += new Round(settings, isUndisturbed).play(program, script, hasFailover);
+      long answeredCount = new Round(settings, pace).play(program, script, hasFailover);
+      callCount += answeredCount;
       double share =
-          (jit.getTotalCompilationTime() - compiledMillis) * 1e6 / (System.nanoTime() - roundNanos);
-      settledCount = share < SETTLED_SHARE && callCount > 0 ? settledCount + 1 : 0;
+          (jit.getTotalCompilationTime() - compiledMillis)
+              * 1e6
+              / (pace.activeNanos() - roundNanos);
+      settledCount =
+          share < SETTLED_SHARE && answeredCount > 0 && callCount >= MIN_CALL_COUNT
+              ? settledCount + 1
+              : 0;
       LOG.debug("Round {}: {} calls so far, {} compilers busy", number, callCount, (float) share);
     }
     return false;
   }
 
-  private Script writeScript(Program program, StateSampler.View stores, BooleanSupplier mayGoOn) {
+  private Script writeScript(Program program, StateSampler.View stores, Pace pace) {
     long startNanos = System.nanoTime();
     PeerQuery.Answers<StateSampler.Keys> keys;
     do {
       keys = stores.keys();
     } while (!keys.silentWorkers().isEmpty()
         && System.nanoTime() - startNanos < StateSampler.LONGEST_SCAN.toNanos()
-        && mayGoOn.getAsBoolean());
+        && pace.mayGoOn());
     List<byte[]> recentCalls = worker.recentCalls();
     return new ScriptWriter(
             program,
@@ -190,7 +210,7 @@ public final class Rehearsal {
             keys.items(),
             ScriptWriter.Effort.USUAL,
             new Random(),
-            mayGoOn)
+            pace)
         .write(settings.samples(), recentCalls);
   }
 }

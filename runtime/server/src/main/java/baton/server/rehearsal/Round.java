@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /** One opening of a sale on a new scratch cluster: a few lone calls, and then a step to a load. */
 final class Round {
@@ -16,16 +16,16 @@ final class Round {
   private static final Duration LOOK_PERIOD = Duration.ofMillis(20);
 
   /** Only a starved process, or calls that fill the scratch log, make a round this long. */
-  private static final Duration LONGEST = Duration.ofSeconds(30);
+  private static final Duration LONGEST = Duration.ofMinutes(1);
 
   private final long begunNanos = System.nanoTime();
   private final ScratchCluster cluster;
-  private final BooleanSupplier isAllowed;
+  private final Pace pace;
   private final Random random = new Random();
 
-  /** It ends early once {@code isAllowed} is false. */
-  Round(RehearsalSettings settings, BooleanSupplier isAllowed) {
-    this.isAllowed = isAllowed;
+  /** It ends early once the pace forbids it. */
+  Round(RehearsalSettings settings, Pace pace) {
+    this.pace = pace;
     cluster = new ScratchCluster(settings);
   }
 
@@ -51,6 +51,11 @@ final class Round {
       }
       awaitReplies(player);
       return player.answeredCount();
+    } catch (CompletionException stopped) {
+      if (stopped.getCause() instanceof IOException) {
+        return 0; // Another socket has taken a port between its choice and its use.
+      }
+      throw stopped;
     } finally {
       cluster.stop();
     }
@@ -58,10 +63,10 @@ final class Round {
 
   private void sendAtFullRate(ScriptPlayer player, List<ScriptedCall> calls)
       throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = pace.activeNanos();
     for (int from = 0, to; from < calls.size() && mayGoOn(); from = to) {
       long dueNanos = startNanos + TimeUnit.SECONDS.toNanos(from) / CALLS_PER_SECOND;
-      TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
+      TimeUnit.NANOSECONDS.sleep(dueNanos - pace.activeNanos());
       to = Math.min(calls.size(), from + nextPostSize());
       send(player, calls.subList(from, to));
     }
@@ -85,6 +90,6 @@ final class Round {
 
   private boolean mayGoOn() {
     cluster.requireNoFailure();
-    return isAllowed.getAsBoolean() && System.nanoTime() - begunNanos < LONGEST.toNanos();
+    return pace.mayGoOn() && System.nanoTime() - begunNanos < LONGEST.toNanos();
   }
 }

@@ -72,6 +72,7 @@ final class ScratchState implements Host {
   private final Map<StateKey, Optional<byte[]>> changed = new HashMap<>();
   private final Map<StateKey, UsedCell> cells = new LinkedHashMap<>();
   private long sizeBytes;
+  private long fetchNanos;
   private String requestId;
   private int maxEntityCount;
 
@@ -79,6 +80,11 @@ final class ScratchState implements Host {
     this.program = program;
     this.real = real;
     runner = program.newRunner(this);
+  }
+
+  /** How long in all it has waited for real entities. */
+  long fetchNanos() {
+    return fetchNanos;
   }
 
   boolean isFull() {
@@ -221,7 +227,9 @@ final class ScratchState implements Host {
     } else if (key.key().contains(requestId)) {
       return Optional.empty(); // It is new, which saves most calls a question to another worker.
     } else if (!initial.containsKey(key)) {
+      long startNanos = System.nanoTime();
       put(initial, key, real.apply(key));
+      fetchNanos += System.nanoTime() - startNanos;
     }
     return initial.get(key);
   }

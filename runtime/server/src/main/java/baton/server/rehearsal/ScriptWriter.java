@@ -40,7 +40,7 @@ final class ScriptWriter {
   private static final int CALLS_WITH_THE_SAME_HOT_KEY = 10_000;
 
   private final Program program;
-  private final BooleanSupplier mayGoOn;
+  private final Pace pace;
   private final Effort effort;
   private final Random random;
   private final KeyPools pools;
@@ -48,17 +48,17 @@ final class ScriptWriter {
   private final PatternSearch search;
   private final List<ScriptedCall> calls = new ArrayList<>();
 
-  /** Once {@code mayGoOn} is false, it soon ends with a script that is of no use. */
+  /** Once the pace forbids it, it soon ends with a script that is of no use. */
   ScriptWriter(
       Program program,
       ScratchState state,
       List<StateSampler.Keys> keys,
       Effort effort,
       Random random,
-      BooleanSupplier mayGoOn) {
+      Pace pace) {
     this.program = program;
     this.state = state;
-    this.mayGoOn = mayGoOn;
+    this.pace = pace;
     this.effort = effort;
     this.random = random;
     pools = new KeyPools(random);
@@ -122,9 +122,13 @@ final class ScriptWriter {
 
   private void addCalls(Lottery<CallPattern> patterns) {
     BooleanSupplier mayWrite = beginStage();
+    long lastFetchNanos = state.fetchNanos() + effort.longestStage.toNanos() / 4;
     int abortCount = 0;
     // Where nearly all calls abort, so will those of the script.
     for (int tries = 0; calls.size() < effort.callCount && mayWrite.getAsBoolean(); tries++) {
+      if (state.fetchNanos() < lastFetchNanos) {
+        pools.reachFurther(); // Over slow links, a long script is worth more than many keys.
+      }
       ScriptedCall call = callOf(patterns.draw());
       if (state.run(call, pools.freshText()).orElse(null) instanceof ScratchState.Trial trial
           && (trial.hasCommitted() || abortCount <= tries / CALLS_FOR_AN_ABORT)) {
@@ -156,10 +160,10 @@ final class ScriptWriter {
   }
 
   private BooleanSupplier beginStage() {
-    long startNanos = System.nanoTime();
+    long startNanos = pace.activeNanos();
     return () ->
-        System.nanoTime() - startNanos < effort.longestStage.toNanos()
+        pace.activeNanos() - startNanos < effort.longestStage.toNanos()
             && !state.isFull()
-            && mayGoOn.getAsBoolean();
+            && pace.mayGoOn();
   }
 }

@@ -54,7 +54,7 @@ final class PeerTransports {
         (address, peerMessage) -> heartbeatLoop.execute(() -> heartbeat.send(address, peerMessage));
     loadPoller = new LoadPoller(engine::status, self, aside);
     collector = new PendingCollector(engine, self, aside);
-    sampler = new StateSampler(disk, self, aside);
+    sampler = new StateSampler(disk, engine::status, self, aside);
     aborts = new ClusterAborts(self, engine::members, aside);
     traceContexts = new TraceContexts(self, engine::members, aside);
   }

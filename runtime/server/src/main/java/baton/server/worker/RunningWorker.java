@@ -21,6 +21,7 @@ import baton.server.net.Sockets;
 import baton.server.spans.OtlpSpans;
 import baton.server.spans.Spans;
 import baton.server.spans.TraceContexts;
+import baton.server.timing.Schedstat;
 import baton.server.timing.TimedLog;
 import baton.steps.program.Program;
 import io.netty.channel.DefaultChannelId;
@@ -196,6 +197,13 @@ public final class RunningWorker {
   /** At most a tick old, and null before the first. */
   public WorkerStatus status() {
     return engine.status();
+  }
+
+  /** For one other thread, which reads the engine thread's times through it. */
+  public Schedstat newEngineSchedstat() {
+    Schedstat times = new Schedstat();
+    engine.post(_ -> times.attach());
+    return times;
   }
 
   /** A few of the calls that clients have lately sent to this worker. */

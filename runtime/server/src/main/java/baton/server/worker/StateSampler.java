@@ -1,5 +1,6 @@
 package baton.server.worker;
 
+import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.port.ClusterMember;
@@ -27,6 +28,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Gives a rehearsal keys and copies of real entities, from the stores of the members. It reads the
@@ -44,8 +46,8 @@ public final class StateSampler {
   /** Only a whole scan finds the rare types, and those are the likeliest to be hot. */
   public static final Duration LONGEST_SCAN = Duration.ofSeconds(15);
 
-  /** Workers ask again and again while they are quiet, so a scan ends soon after a load begins. */
-  private static final Duration LONGEST_UNASKED_SCAN = Duration.ofMillis(2_500);
+  /** A worker that was too busy to scan does not try again for this long. */
+  private static final Duration PAUSE_WHEN_BUSY = Duration.ofSeconds(2);
 
   /** A sample is used for this many times as long as its scan took. */
   private static final int LIFETIME_IN_SCANS = 10;
@@ -86,7 +88,7 @@ public final class StateSampler {
       asked = members.subList(0, Math.min(MAX_ASKED, members.size()));
     }
 
-    /** One item for each class and worker. A worker that is still scanning is silent. */
+    /** One item for each class and worker. A worker that is busy, or still scanning, is silent. */
     public PeerQuery.Answers<Keys> keys() {
       return keysQuery.ask(asked, new KeysQuestion(2 * KEYS_OF_A_TYPE / asked.size())).join();
     }
@@ -106,19 +108,24 @@ public final class StateSampler {
   }
 
   private final Disk disk;
+  private final Supplier<WorkerStatus> statuses;
   private final PeerQuery<KeysQuestion, Keys> keysQuery;
   private final PeerQuery<Bytes, Bytes> valueQuery;
   private final Executor scanner = newThread();
   private final Executor reader = newThread();
-  private volatile long askedNanos;
 
-  // Only the scanner's thread uses these.
-  private Map<String, Reservoir> sample = Map.of();
+  // Only the scanner's thread uses these. The sample is null if its scan was given up.
+  private Map<String, Reservoir> sample;
   private long expiryNanos = System.nanoTime();
 
   /** Any thread may use the sender. */
-  StateSampler(Disk disk, ClusterMember self, BiConsumer<String, byte[]> sender) {
+  StateSampler(
+      Disk disk,
+      Supplier<WorkerStatus> statuses,
+      ClusterMember self,
+      BiConsumer<String, byte[]> sender) {
     this.disk = disk;
+    this.statuses = statuses;
     keysQuery = new PeerQuery<>(KEYS, this::answerKeys, self, sender);
     valueQuery = new PeerQuery<>(VALUE, this::answerValue, self, sender);
   }
@@ -156,12 +163,14 @@ public final class StateSampler {
   }
 
   private void answerKeys(KeysQuestion question, Consumer<List<Keys>> answer) {
-    askedNanos = System.nanoTime();
     readDisk(
         scanner,
         () -> {
           if (System.nanoTime() - expiryNanos >= 0) {
             scan();
+          }
+          if (sample == null) {
+            return;
           }
           int fairCount = MAX_KEYS_IN_AN_ANSWER / Math.max(1, sample.size());
           int maxCount = Math.clamp(question.maxOfAType(), 0, fairCount);
@@ -184,29 +193,31 @@ public final class StateSampler {
     long startNanos = System.nanoTime();
     BitSet all = new BitSet();
     all.set(0, Partitions.COUNT);
-    sample = new HashMap<>();
+    Map<String, Reservoir> found = new HashMap<>();
+    LoadWatch load = new LoadWatch(statuses, startNanos);
     Disk.Scan scan = disk.scan(all);
+    sample = null;
     try {
-      while (isAwaited()
-          && System.nanoTime() - startNanos < LONGEST_SCAN.toNanos()
-          && scan.advance(this::add)) {}
+      for (long nowNanos = startNanos; !load.isBusy(nowNanos); nowNanos = System.nanoTime()) {
+        if (nowNanos - startNanos >= LONGEST_SCAN.toNanos()
+            || !scan.advance(change -> add(change, found))) {
+          sample = found;
+          expiryNanos = nowNanos + LIFETIME_IN_SCANS * (nowNanos - startNanos);
+          return;
+        }
+      }
+      expiryNanos = System.nanoTime() + PAUSE_WHEN_BUSY.toNanos();
     } finally {
       scan.cancel();
     }
-    long nowNanos = System.nanoTime();
-    expiryNanos = nowNanos + (isAwaited() ? LIFETIME_IN_SCANS * (nowNanos - startNanos) : 0);
   }
 
-  private boolean isAwaited() {
-    return System.nanoTime() - askedNanos < LONGEST_UNASKED_SCAN.toNanos();
-  }
-
-  private void add(Change change) {
+  private static void add(Change change, Map<String, Reservoir> found) {
     if (!change.isRequest()
         && StateKey.decode(change.key()) instanceof StateKey key
         && key.isEntity()
         && key.key().length() <= MAX_KEY_CHARS) {
-      sample.computeIfAbsent(key.typeName(), Reservoir::new).add(key.key());
+      found.computeIfAbsent(key.typeName(), Reservoir::new).add(key.key());
     }
   }
 

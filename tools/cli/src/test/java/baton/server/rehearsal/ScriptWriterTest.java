@@ -95,7 +95,8 @@ class ScriptWriterTest {
     var effort = new ScriptWriter.Effort(CALL_COUNT, Duration.ofHours(1));
 
     Script script =
-        new ScriptWriter(scratch, empty, List.of(), effort, new Random(1), () -> true)
+        new ScriptWriter(
+                scratch, empty, List.of(), effort, new Random(1), new Pace(() -> true, () -> 0))
             .write(SampleRequests.parse(samples), List.of());
 
     assertThat(scratch.storedKinds().isEmpty()).isFalse();
