@@ -6,11 +6,26 @@ import java.util.stream.IntStream;
 /** Which worker owns each partition. The workers of a generation are numbered from zero. */
 public final class Placement {
   private final int workerCount;
-  private final int[] owners;
+
+  /** The logarithm of the bits that an owner takes, so that none spans two words. */
+  private final int widthBits;
+
+  /**
+   * Every message looks here, mostly just after its thread woke, so it is packed into few lines.
+   */
+  private final long[] owners;
 
   public Placement(int workerCount, IntUnaryOperator ownerOfPartition) {
     this.workerCount = workerCount;
-    owners = IntStream.range(0, Partitions.COUNT).map(ownerOfPartition).toArray();
+    int[] numbers = IntStream.range(0, Partitions.COUNT).map(ownerOfPartition).toArray();
+    int allBits = IntStream.of(numbers).reduce(1, (first, second) -> first | second);
+    int neededBits = Integer.SIZE - Integer.numberOfLeadingZeros(allBits);
+    widthBits = Integer.SIZE - Integer.numberOfLeadingZeros(neededBits - 1);
+    owners = new long[(Partitions.COUNT << widthBits) / Long.SIZE];
+    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+      int bit = partition << widthBits;
+      owners[bit / Long.SIZE] |= Integer.toUnsignedLong(numbers[partition]) << bit;
+    }
   }
 
   public static Placement even(int workerCount) {
@@ -22,6 +37,7 @@ public final class Placement {
   }
 
   public int ownerOf(String key) {
-    return owners[Partitions.of(key)];
+    int bit = Partitions.of(key) << widthBits;
+    return (int) (owners[bit / Long.SIZE] >>> bit & ((1L << (1 << widthBits)) - 1));
   }
 }
