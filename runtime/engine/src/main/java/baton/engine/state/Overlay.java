@@ -1,7 +1,6 @@
 package baton.engine.state;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +20,7 @@ public final class Overlay {
   private final long seed;
   private OverlayLayer[] layersNewestFirst = {new OverlayLayer(0)};
   private long openBytes;
-  private final ArrayDeque<Long> cutBytesOldestFirst = new ArrayDeque<>();
+  private long cutBytes;
 
   /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
   @SuppressWarnings("unused")
@@ -58,7 +57,7 @@ public final class Overlay {
 
   /** Likewise with the cuts that have not been dropped. */
   public long unstoredBytes() {
-    return openBytes + cutBytesOldestFirst.stream().mapToLong(Long::longValue).sum();
+    return openBytes + cutBytes;
   }
 
   /** Returns null if there is no such key. */
@@ -96,7 +95,7 @@ public final class Overlay {
     layers[0] = new OverlayLayer(closed.size());
     System.arraycopy(layersNewestFirst, 0, layers, 1, layersNewestFirst.length);
     layersNewestFirst = layers;
-    cutBytesOldestFirst.add(openBytes);
+    cutBytes += openBytes;
     openBytes = 0;
     return closed;
   }
@@ -122,8 +121,8 @@ public final class Overlay {
     if (layersNewestFirst.length == 1) {
       throw new IllegalStateException("there is no cut to drop");
     }
+    cutBytes -= layersNewestFirst[layersNewestFirst.length - 1].cutBytes;
     layersNewestFirst = Arrays.copyOf(layersNewestFirst, layersNewestFirst.length - 1);
-    cutBytesOldestFirst.remove();
   }
 
   private void put(HashedKey key, byte[] value) {

@@ -144,10 +144,14 @@ final class ValueCodecs {
   private static ValueCodec packed(ValueCodec element) {
     return new Plain(
         false,
-        value ->
-            WireValue.Packed.of(
-                ((List<?>) value)
-                    .stream().mapToLong(each -> ((Number) each).longValue()).toArray()),
+        value -> {
+          long[] numbers = new long[((List<?>) value).size()];
+          int count = 0;
+          for (Object each : (List<?>) value) {
+            numbers[count++] = ((Number) each).longValue();
+          }
+          return WireValue.Packed.of(numbers);
+        },
         in -> {
           List<Object> list = new ArrayList<>();
           while (!in.isAtEnd()) {

@@ -6,7 +6,7 @@ import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.SchedulerContext;
 import baton.engine.scheduler.common.BatchReport;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -85,7 +85,7 @@ final class BatchAppender {
   }
 
   private void tellLeader(BatchReport report, List<Payload> parts) {
-    List<Long> sources = Arrays.stream(report.sources()).boxed().toList();
+    List<Long> sources = LongList.of(report.sources());
     leader.accept(
         new SchedulerControl.Closed(
             report.firstPosition(),
