@@ -25,6 +25,7 @@ import baton.steps.RequestLog;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteSlice;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.IntUnaryOperator;
@@ -53,6 +54,8 @@ public final class Shard {
   /** What its heuristics have learnt. */
   public record Inheritance(Lessons lessons, List<HostedObject> hostedObjects) {}
 
+  private static final int RESULTS_IN_A_GROUP = 32;
+
   private final SchedulerCounters counters = new SchedulerCounters();
   private final ColdReads coldReads = new ColdReads();
   private final SharedReads sharedReads;
@@ -62,6 +65,9 @@ public final class Shard {
   private final ObjectOwner owner;
   private final Visits visits;
   private final RequestOrigin origin;
+
+  /** The origin gets these before any later message. It is empty between envelopes. */
+  private final List<ActorMessage.Result> results = new ArrayList<>();
 
   /** The shard writes and cuts the overlay. The caller drops each cut once it is stored. */
   public Shard(
@@ -147,7 +153,13 @@ public final class Shard {
       if (message instanceof ActorMessage.Busy busy) {
         knownBusy.note(busy);
       }
-      if (message instanceof ActorMessage.ToOrigin each) {
+      if (message instanceof ActorMessage.Result result) {
+        results.add(result);
+        if (results.size() == RESULTS_IN_A_GROUP) {
+          deliverResults(nowNanos);
+        }
+      } else if (message instanceof ActorMessage.ToOrigin each) {
+        deliverResults(nowNanos);
         origin.receive(each, nowNanos);
       } else {
         owner.inbox().add(sender, message, in.position() - start);
@@ -156,9 +168,18 @@ public final class Shard {
         }
       }
     }
+    deliverResults(nowNanos);
+  }
+
+  private void deliverResults(long nowNanos) {
+    if (!results.isEmpty()) {
+      origin.receiveAll(results, nowNanos);
+      results.clear();
+    }
   }
 
   private void emptyInbox(ColdReads cold, long nowNanos) {
+    deliverResults(nowNanos);
     owner.inbox().deliver(cold, nowNanos, this::handle);
   }
 

@@ -96,6 +96,10 @@ public final class RequestOrigin {
 
   private long nextHeavySweepNanos = Long.MIN_VALUE;
 
+  /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
+  @SuppressWarnings("unused")
+  private long prefetched;
+
   public RequestOrigin(
       ActorContext context, ActorOutbox outbox, CrashMarker marker, SchedulerCounters counters) {
     this.context = context;
@@ -229,6 +233,22 @@ public final class RequestOrigin {
       }
     }
     unplanned.clear();
+  }
+
+  /** Their requests have left the processor's cache, and come back sooner together. */
+  public void receiveAll(List<ActorMessage.Result> results, long monotonicNanos) {
+    OpenRequest[] requests = new OpenRequest[results.size()];
+    for (int i = 0; i < requests.length; i++) {
+      requests[i] = requestOf(results.get(i).age());
+    }
+    long sum = 0;
+    for (OpenRequest request : requests) {
+      sum += request.usefulClasses + request.firstMoves + (request.guesses == null ? 0 : 1);
+    }
+    prefetched = sum;
+    for (int i = 0; i < requests.length; i++) {
+      receive(results.get(i), monotonicNanos);
+    }
   }
 
   public void receive(ActorMessage.ToOrigin message, long monotonicNanos) {

@@ -56,6 +56,7 @@ public final class OwnerInbox {
   private final List<Home> wanted = new ArrayList<>();
   private final IntArrayList heatPlaces = new IntArrayList();
   private final Home[] returning = new Home[MESSAGES_IN_A_GROUP];
+  private final int[] returningHandles = new int[MESSAGES_IN_A_GROUP];
   private int returningCount;
   private long groupBytes;
 
@@ -76,8 +77,7 @@ public final class OwnerInbox {
     group.add(mail);
     groupBytes += bytes;
     switch (message) {
-      case ActorMessage.Returned returned ->
-          returning[returningCount++] = homes.untouchedWithHandle(returned.handle());
+      case ActorMessage.Returned returned -> returningHandles[returningCount++] = returned.handle();
       case ActorMessage.Start start -> {
         if (RequestRules.firstKeyOf(start.submission(), context.types()) instanceof Need first) {
           mail.named = want(first.type(), first.key());
@@ -151,9 +151,13 @@ public final class OwnerInbox {
 
   /** Each loop is short and follows one pointer further, so that many misses are in flight. */
   private void prefetch() {
+    for (int i = 0; i < returningCount; i++) {
+      returning[i] = homes.untouchedWithHandle(returningHandles[i]);
+    }
     long sum = 0;
     for (int i = 0; i < returningCount; i++) {
-      sum += returning[i].sizeBytes() + returning[i].used + returning[i].holder;
+      Home home = returning[i]; // It spans three lines.
+      sum += home.type.number() + home.sizeBytes() + home.used + (home.waiters == null ? 0 : 1);
     }
     for (int i = 0; i < heatPlaces.size(); i++) {
       sum += heat.prefetch(heatPlaces.getInt(i));
