@@ -47,5 +47,5 @@ These are single, noisy runs of 8 s on a host of 32 cores, with 500,000 offered.
 
 ## The choice
 
-**None of this is in the product.** It showed no gain in sales, and came too late for the check of the promises. [The patch](prototypes/small-savings.patch) has the changes of the first table.
+**None of this went into that release,** though [much of it did later](478-what-a-sale-still-costs.md). It showed no gain in sales, and came too late for the check of the promises. [The patch](prototypes/small-savings.patch) has the changes of the first table.
 It also lets a host that runs dry seal 64 batches ahead, in place of 16. That is unmeasured, but on machines hot requests seem to wait about 75 ms unsealed while their thread is a third idle.

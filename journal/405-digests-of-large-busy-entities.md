@@ -26,4 +26,4 @@ We had expected heaps to fill too, since the value before is decoded beside the 
 | Hash on another thread | That needs its own copy, and would have to run each call again to keep it |
 | Hash only the objects that the undo journal names | This is the only one whose cost follows the change. But those entries depend on placement and on when a table was last rebuilt, and a harmless difference stops a cluster. It needs a digest in each object, kept by the compiler's barriers |
 
-`WriteDigestTest.knownIssueAnotherWriteToALargeBusyEntityGoesUnnoticed` shows the gap.
+[Digests from the undo log](476-digests-from-the-undo-log.md) have since closed most of the gap, without a digest in each object.
