@@ -42,6 +42,9 @@ final class LaneInput {
     /** It counts as hot if a call of the lane before this one enters it. */
     int hotUntilCall;
 
+    /** Whether the last call that entered it found it hot. */
+    boolean wasHot;
+
     /** Whether the batch that is running has claimed to write it. */
     boolean mayWrite;
 

@@ -42,7 +42,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   /** Beyond this share of its memory it drops decoded objects, so that the next call has room. */
   private static final int CROWDED_PERCENT = 80;
 
-  /** An object that is used again within this many calls stays decoded even so. */
+  /** An object that is used again within this many calls stays decoded even so, for as many. */
   private static final int HOT_CALLS = 4;
 
   private final List<EntityType> types;
@@ -63,7 +63,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
 
   private final List<Copy> written = new ArrayList<>();
 
-  /** What the running batch has entered while memory was short. */
+  /** What was entered while memory was short, and is still decoded. */
   private final SequencedSet<Copy> entered = new LinkedHashSet<>();
 
   // By owner: what has not been sent yet, and what it will have to hold.
@@ -136,10 +136,13 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
     if (copy == null) {
       giveUp();
     } else {
-      if (isCrowded() && callNumber >= copy.hotUntilCall) {
+      if (isCrowded()) {
         entered.add(copy);
       }
-      copy.hotUntilCall = callNumber + HOT_CALLS;
+      if (copy.hotUntilCall != callNumber + HOT_CALLS) { // A call may enter it several times.
+        copy.wasHot = callNumber < copy.hotUntilCall;
+        copy.hotUntilCall = callNumber + HOT_CALLS;
+      }
       int before = copy.memoryBytes();
       writes.entering(batch, copy);
       hold(copy.memoryBytes() - before);
@@ -281,7 +284,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   private void dropDecoded() {
     for (Iterator<Copy> each = entered.iterator(); each.hasNext() && !hasGivenUp; ) {
       Copy copy = each.next();
-      if (!copy.hasOpenChange()) {
+      if (!copy.hasOpenChange() && !(copy.wasHot && callNumber + 1 < copy.hotUntilCall)) {
         each.remove();
         if (isCrowded()) {
           byte[] stored = encode(copy);
@@ -314,6 +317,9 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   private void drop(Copy copy) {
     heldBytes -= copy.hasValue() ? copy.memoryBytes() : 0;
     copy.unload();
+    if (!entered.isEmpty()) {
+      entered.remove(copy);
+    }
     copy.original = null;
   }
 
