@@ -42,18 +42,23 @@ One run each on a quiet host of 32 cores, at 213,000 requests a second, after a 
 
 **The ordinary worker met its target, the hot host missed it by one second, and the leader by six.** The leader's was the first change in those processes' lives, and the compiler took 17.5 µs a sale in that run.
 
+## On 16 machines
+
+A worker whose machine lost 23% of its time was found by its pauses, and rested through an opening that had a p99 of 465 ms. Idle, it looked well. It came back in the middle of the next stage, was found again 4 s later, and needed 4.4 s to shed its work under that backlog.
+That stage's p99 was 6.9 s, though a rehearsal on the resting worker had a part in it. **So being well while idle is little evidence.** A worker that has been slow twice now returns to a busy cluster only after 15 minutes. That rule has run only in the simulator.
+
 ## What the simulator found
 
 One seed in nine has a noisy worker, and then a second.
 
 - **Rests and dismissals shared one count of repeats.** A rest and then a bad link kept a worker out for 80 s. They are counted apart.
 - **A partition whose standby rested too** could get an owner in that standby's zone.
-- **Slowness that follows a partition** made two of five rest at once. Now nobody sheds while a resting worker is well.
+- **Slowness that follows a partition** made two of five rest at once. Now nobody sheds while a resting worker is well, but for pauses.
 - **A dismissed worker came back** while its pauses still counted, and was dismissed again at once. It now waits until they have faded.
 - **The comparison of round trips** dismissed a resting worker that was merely far away. It now leaves resting workers out. It is the last detector that treats slowness as a crash, and stays since nothing else sees lost packets.
 
 ## What is left
 
-- **Steady theft of a machine's time** makes no long pauses. It shows only as a slow network, and a hot object stays on a machine that loses 28% while others lose none. Hosts could be chosen by their machines' stolen time. This machine has none to test that with.
+- **Steady theft of a machine's time** shows only where it makes pauses, or a slow network. A hot object has stayed on a machine that lost 28% while others lost none. Hosts could be chosen by their machines' stolen time. This machine has none to test that with.
 - Nobody rests in a cluster of over 24 workers. Its grid would have to be laid over the working members alone.
 - No half-hour without faults was run.

@@ -90,10 +90,12 @@ class BusyClusterTest {
         .orElseThrow()
         .burden(SimulatedProcess::holdUp, 0.8, 60 * SECOND);
 
+    long deadline = eventLoop.now() + 15 * SECOND;
     assertThat(eventLoop.runUntil(() -> total("straggler_held_up") > 0, 15 * SECOND)).isTrue();
     assertThat(total("restored_from_deltas")).as("found before its standbys are whole").isZero();
 
-    assertThat(eventLoop.runUntil(() -> total("began_rest") > 0, 10 * SECOND)).isTrue();
+    assertThat(eventLoop.runUntil(() -> total("began_rest") > 0, deadline - eventLoop.now()))
+        .isTrue();
     assertThat(total("dismissed_as_slow")).isZero();
     assertThat(total("restored_from_deltas")).isGreaterThanOrEqualTo(2);
   }

@@ -4,12 +4,14 @@ import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.batch.Submission;
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,26 @@ class RestTest extends ClusterFixture {
     assertThat(PlacementPlanner.isUnbalanced(oracle.roster().orElseThrow())).isFalse();
     assertThat(statusOf(victim).room()).isPositive();
     assertThat(count(LifecycleEvent.CLAIM_WON)).isEqualTo(2);
+  }
+
+  @Test
+  void oneThatWasSlowTwiceReturnsOnlyOnceTheClusterIsQuiet() {
+    cluster.settings = cluster.settings.with("busyPerSecond", 1);
+    form(5);
+    SimulatedProcess entrance = machineOf(1).process().orElseThrow();
+    List<Submission> lookup = List.of(new Submission.Lookup("none"));
+    for (long at = 0; at < 200 * SECOND; at += 200 * MILLI) {
+      eventLoop.after(at, () -> entrance.post(worker -> worker.submit(0, lookup, _ -> {})));
+    }
+    SimulatedMachine victim = machineOf(3);
+    victim.makeNoisy(5 * SECOND, noise);
+    eventLoop.runFor(40 * SECOND);
+    assertThat(count(LifecycleEvent.ENDED_REST)).isOne();
+
+    victim.makeNoisy(5 * SECOND, noise);
+    eventLoop.runFor(160 * SECOND);
+    assertThat(restingNames()).containsExactly(victim.name());
+    assertThat(eventLoop.runUntil(() -> restingNames().isEmpty(), 25 * SECOND)).isTrue();
   }
 
   @Test

@@ -6,7 +6,6 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.membership.Dismissals;
 import baton.engine.cluster.membership.Reconfigurator;
-import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.settings.MembershipSettings;
@@ -193,7 +192,10 @@ public final class StragglerDetector {
       if (roster.isResting(finding.worker()) || found.contains(finding.worker())) {
         continue;
       }
-      if (found.size() < maxCount && dismissals.allows(roster.member(finding.worker()))) {
+      boolean hasMoved = finding.signal() != SlownessSignal.PAUSED && isAnyRestingMemberWell();
+      if (found.size() < maxCount
+          && !hasMoved
+          && dismissals.allows(roster.member(finding.worker()))) {
         found.add(finding.worker());
         explain(finding);
       } else {
@@ -204,18 +206,18 @@ public final class StragglerDetector {
     foundAt = clock.now();
   }
 
-  /**
-   * None while a resting member is well, since its trouble has then probably moved with its work.
-   */
   private int maxSheddingCount() {
     Roster roster = channel.roster();
-    List<ClusterMember> resting = roster.restingMembers();
-    if (resting.stream().anyMatch(each -> comparison.wellWindowsOf(roster.indexOf(each)) > 0)) {
-      return 0;
-    }
     return Math.min(
         Math.ceilDiv(roster.size(), MAX_FOUND_DIVISOR),
-        PlacementPlanner.maxRestingOf(roster.size()) - resting.size());
+        PlacementPlanner.maxRestingOf(roster.size()) - roster.restingMembers().size());
+  }
+
+  /** Its trouble has then probably moved with its work, as all but a machine's pauses can. */
+  private boolean isAnyRestingMemberWell() {
+    Roster roster = channel.roster();
+    return roster.restingMembers().stream()
+        .anyMatch(each -> comparison.wellWindowsOf(roster.indexOf(each)) > 0);
   }
 
   private void judgeResting(HealthReport report) {

@@ -23,7 +23,7 @@ public final class MembershipState {
    */
   private static final long FIRST_SLOW_PENALTY_MILLIS = 20_000;
 
-  private static final long MAX_SLOW_PENALTY_MILLIS = 900_000;
+  static final long MAX_SLOW_PENALTY_MILLIS = 900_000;
 
   /** A starved worker may keep up for as long as the load is light, or its own share is small. */
   static final long SLOWNESS_FORGIVEN_AFTER_MILLIS = 300_000;
@@ -64,7 +64,7 @@ public final class MembershipState {
     this.self = self;
     this.clock = clock;
     dismissals = new Dismissals(clock);
-    rests = new Rests(self, clock, dismissals);
+    rests = new Rests(self, clock, dismissals, silenceLimit::hasLatelyBeenBusy);
     brokenLinks = new BrokenLinks(clock);
     joinBans = new JoinBans(clock);
   }

@@ -6,6 +6,7 @@ import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.support.WorkerClock;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * Follows who rests from one generation to the next, and says how long this worker must. A worker
@@ -16,12 +17,15 @@ public final class Rests {
   private final ClusterMember self;
   private final WorkerClock clock;
   private final Dismissals dismissals;
+  private final BooleanSupplier isClusterBusy;
   private List<ClusterMember> resting = List.of();
   private int recentCount;
-  private long mayEndAt;
+  private long beganAt;
   private long endedAt;
 
-  Rests(ClusterMember self, WorkerClock clock, Dismissals dismissals) {
+  Rests(
+      ClusterMember self, WorkerClock clock, Dismissals dismissals, BooleanSupplier isClusterBusy) {
+    this.isClusterBusy = isClusterBusy;
     this.self = self;
     this.clock = clock;
     this.dismissals = dismissals;
@@ -39,7 +43,7 @@ public final class Rests {
     if (newlyResting.contains(self)) {
       boolean isForgiven = clock.now() - endedAt >= MembershipState.SLOWNESS_FORGIVEN_AFTER_MILLIS;
       recentCount = isForgiven ? 1 : recentCount + 1;
-      mayEndAt = clock.now() + MembershipState.slowPenaltyMillis(recentCount);
+      beganAt = clock.now();
       return Optional.of(LifecycleEvent.BEGAN_REST);
     } else if (before.contains(self) && !resting.contains(self)) {
       endedAt = clock.now();
@@ -48,8 +52,15 @@ public final class Rests {
     return Optional.empty();
   }
 
-  /** Whether this worker's last rest has lasted as long as it must. */
+  /**
+   * Whether this worker's last rest has lasted as long as it must. One that has seemed well before,
+   * and was not, takes the longest rest rather than try again in a busy cluster.
+   */
   public boolean hasRestedEnough() {
-    return clock.now() >= mayEndAt;
+    boolean isRisky = recentCount > 1 && isClusterBusy.getAsBoolean();
+    return clock.now() - beganAt
+        >= (isRisky
+            ? MembershipState.MAX_SLOW_PENALTY_MILLIS
+            : MembershipState.slowPenaltyMillis(Math.max(1, recentCount)));
   }
 }

@@ -49,6 +49,11 @@ public final class SilenceLimit {
     return busyMillis >= millis;
   }
 
+  /** It stays so for up to twenty quiet seconds. */
+  public boolean hasLatelyBeenBusy() {
+    return busyMillis > 0;
+  }
+
   void answeredAfter(long silentMillis) {
     longestMillis = Math.max(longestMillis, silentMillis);
   }
