@@ -33,7 +33,7 @@ These are single runs on a host of 32 cores with ten workers, which other tenant
 | whole posts (6fff2279) | 66, 102 | 7.1 | 6.1 | 4.6 |
 | an eighth of the age (13a7e91e) | 58, 100 | 7.0 | 10.0 | 6.8 |
 
-So the share now grows with the age, from an eighth at 50 ms to a half at 200, and the pause is 100 ms at most. Long waits are the sign that processors are short, and an idle cluster can afford its writes.
+So the share now grows with the age, from a quarter at 50 ms to a half at 100, and the pause is 100 ms at most. Long waits are the sign that processors are short, and an idle cluster can afford its writes.
 The pause also comes before the first part, which used to carry one or two replies.
 
 Streaming lowers the median, and cannot lower the p99: the slowest of 100 calls is about the p99 itself.

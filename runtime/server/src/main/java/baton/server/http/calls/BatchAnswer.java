@@ -29,8 +29,8 @@ final class BatchAnswer implements CallsAnswer {
   private static final int LINE_OVERHEAD_BYTES = "{\"entry\":9999,\"reply\":}\n".length();
 
   // How long a part gathers replies, by the age of its post: see pauseNanos.
-  private static final double MIN_PAUSE_SHARE = 0.125;
-  private static final double WHOLE_SHARE_AT_NANOS = 400e6;
+  private static final double MIN_PAUSE_SHARE = 0.25;
+  private static final double WHOLE_SHARE_AT_NANOS = 200e6;
   private static final long MAX_PAUSE_NANOS = 100_000_000;
 
   private final HttpExchange exchange;

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -99,6 +100,7 @@ public final class HttpExchange {
   private long arrivedNanos;
   private CallGroup handed;
   private volatile boolean isAbandoned;
+  private volatile Future<?> timer;
   private Response response;
 
   public HttpExchange(
@@ -369,6 +371,9 @@ public final class HttpExchange {
         handed.abandon();
         handed = null;
       }
+      if (timer != null) {
+        timer.cancel(false); // It would wake the thread for nothing.
+      }
       release();
       writer.responded(this);
     }
@@ -416,7 +421,7 @@ public final class HttpExchange {
   /** Like {@link #continueLater}, after that time. */
   public void continueAfter(long nanos, Runnable step) {
     try {
-      var _ = thread.schedule(() -> continueWith(step), nanos, TimeUnit.NANOSECONDS);
+      timer = thread.schedule(() -> continueWith(step), nanos, TimeUnit.NANOSECONDS);
     } catch (RejectedExecutionException e) {
       LOG.debug("A reply waited until the HTTP server had closed.");
     }
