@@ -99,7 +99,7 @@ public final class AdmissionQueue {
     this.clock = clock;
     this.telemetry = telemetry;
     quotas = Quotas.of(settings, 1);
-    limit = new QueueLimit(settings);
+    limit = new QueueLimit(settings, quotas);
   }
 
   /** The wakes and answers of each class of entity take turns like a client's calls. */
@@ -109,13 +109,13 @@ public final class AdmissionQueue {
 
   public void generationBegan(AdmissionSettings agreed, int workerCount) {
     settings = agreed;
-    limit.settingsChanged(agreed);
     quotas = Quotas.of(settings, workerCount);
+    limit.settingsChanged(agreed, quotas);
   }
 
   /** How many wakes may wait here at once, and still leave most of the room to clients. */
   public int maxInternalCount() {
-    return Math.max(1, Math.min(settings.maxHeldSubmissions() / 4, quotas.internalCount()));
+    return Math.max(1, Math.min(settings.maxHeldSubmissions() / 4, quotas.queueCount() / 3));
   }
 
   /** From now on, exactly these calls get into no batch. */

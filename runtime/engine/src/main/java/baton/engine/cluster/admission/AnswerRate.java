@@ -10,26 +10,34 @@ final class AnswerRate {
   private static final int PERIOD_MILLIS = 250;
   private static final int PERIODS = 16;
 
+  /** While a worker is frozen, the others still answer the few calls that do not need it. */
+  private static final int TRICKLE_DIVISOR = 8;
+
   private final int[] counts = new int[PERIODS];
   private int newest;
+  private int earlierBest;
   private long newestBeganMillis = Long.MIN_VALUE;
-  private long lastAnswerMillis = Long.MIN_VALUE;
+  private long busyMillis = Long.MIN_VALUE;
 
   void answered(int count, long nowMillis) {
     if (newestBeganMillis <= nowMillis - PERIOD_MILLIS) {
       newest = (newest + 1) % PERIODS;
       newestBeganMillis = nowMillis;
       counts[newest] = 0;
+      earlierBest = Arrays.stream(counts).max().orElseThrow();
     }
     counts[newest] += count;
-    lastAnswerMillis = nowMillis;
+    if (counts[newest] >= earlierBest / TRICKLE_DIVISOR) {
+      busyMillis = nowMillis;
+    }
   }
 
-  boolean hasAnsweredSince(long millis) {
-    return lastAnswerMillis >= millis;
+  /** Whether it has answered more than a trickle. */
+  boolean hasBeenBusySince(long millis) {
+    return busyMillis >= millis;
   }
 
   double perMilli() {
-    return (double) Arrays.stream(counts).max().orElseThrow() / PERIOD_MILLIS;
+    return (double) Math.max(earlierBest, counts[newest]) / PERIOD_MILLIS;
   }
 }

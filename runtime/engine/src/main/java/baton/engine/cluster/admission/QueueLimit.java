@@ -7,13 +7,13 @@ import baton.engine.cluster.settings.AdmissionSettings;
  * backlog by whether waits grow. Its gain is in journal page 484.
  *
  * <p><b>A worker sheds load once a newcomer would wait clearly longer than the oldest call has.</b>
- * After a stall the two waits are alike, and so they are for clients that send more only as they
- * are answered. A burst is over before anybody has waited, and the queue may stay as long as that
- * left it.
+ * The two waits are alike for clients that send more only as they are answered. A burst is over
+ * before anybody has waited, and the queue may stay as long as that left it. Both hold only up to
+ * the worker's part of the cluster's queue, since others may have room. A stall has no such bound.
  *
- * <p>While it sheds, it queues only what keeps it busy, so that little is left when the flood ends.
- * It stops once that queue has not been full for a while, and after a set time in any case, since
- * refused clients retry, and so would always look like a flood.
+ * <p>While it sheds, the limit sinks to what keeps it busy, so that little is left when the flood
+ * ends. It stops once the limit has not been reached for a while, and after a set time in any case,
+ * since refused clients retry, and so would always look like a flood.
  */
 final class QueueLimit {
   // Parts of the setting maxQueueMillis, which is 2 s.
@@ -26,25 +26,32 @@ final class QueueLimit {
   /** So many say little, since a worker that has been idle does not know its rate yet. */
   private static final int SUB_BATCHES_IN_A_SMALL_BURST = 2;
 
+  /** The limit sinks at this share of the rate, so that most of the usual load still gets in. */
+  private static final double SINKING_SHARE = 0.25;
+
   private final AnswerRate rate = new AnswerRate();
   private AdmissionSettings settings;
+  private Quotas quotas;
   private long sheddingBeganMillis;
   private long shedsUntilMillis;
   private boolean isShedding;
 
-  /** What was queued when the last burst or stall ended. */
-  private int excusedCount;
+  /** What was queued when the last burst, stall or shedding ended. */
+  private long excusedCount;
 
   // As of the last tick.
   private long maxCount = Integer.MAX_VALUE;
   private double countPerMilli;
+  private long tickMillis;
 
-  QueueLimit(AdmissionSettings settings) {
+  QueueLimit(AdmissionSettings settings, Quotas quotas) {
     this.settings = settings;
+    this.quotas = quotas;
   }
 
-  void settingsChanged(AdmissionSettings agreed) {
+  void settingsChanged(AdmissionSettings agreed, Quotas newQuotas) {
     settings = agreed;
+    quotas = newQuotas;
   }
 
   void answered(int count, long nowMillis) {
@@ -53,23 +60,37 @@ final class QueueLimit {
 
   /** {@code waitMillis} is that of the oldest call of a client in the queue, or zero. */
   void tick(long waitMillis, int queuedCount, long nowMillis) {
-    int longMillis = settings.maxQueueMillis();
-    boolean isBurst =
-        waitMillis < longMillis / SHORT_WAIT_DIVISOR
-            || (waitMillis < longMillis / SMALL_BURST_DIVISOR
-                && queuedCount < SUB_BATCHES_IN_A_SMALL_BURST * settings.minSubBatchLimit());
-    boolean isExcused = isBurst || isShedding || !rate.hasAnsweredSince(nowMillis - waitMillis / 2);
-    excusedCount = isExcused ? queuedCount : excusedCount;
     countPerMilli = rate.perMilli();
+    boolean hasWaited = waitMillis >= settings.maxQueueMillis() / SHORT_WAIT_DIVISOR;
+    boolean isStalled = hasWaited && !rate.hasBeenBusySince(nowMillis - waitMillis / 2);
+    excusedCount = isStalled || isShedding ? queuedCount : excusedCount;
     isShedding &= nowMillis < shedsUntilMillis;
     if (isShedding) {
-      maxCount = shortQueueCount();
-    } else if (isExcused) {
+      long sunkCount = (long) Math.ceil(SINKING_SHARE * countPerMilli * (nowMillis - tickMillis));
+      maxCount = Math.max(countIn(SHORT_WAIT_DIVISOR), maxCount - sunkCount);
+    } else if (isStalled) {
       maxCount = Integer.MAX_VALUE;
+    } else if (!hasWaited || isSmallBurst(waitMillis, queuedCount)) {
+      excusedCount = queuedCount;
+      maxCount = fairCount();
     } else {
-      long allowedMillis = Math.min(waitMillis, longMillis) + longMillis / GROWTH_DIVISOR;
-      maxCount = Math.max(excusedCount + shortQueueCount(), (long) (countPerMilli * allowedMillis));
+      long steadyCount = (long) (countPerMilli * Math.min(waitMillis, settings.maxQueueMillis()));
+      maxCount =
+          Math.max(
+              excusedCount + countIn(SHORT_WAIT_DIVISOR),
+              Math.min(fairCount(), steadyCount + countIn(GROWTH_DIVISOR)));
     }
+    tickMillis = nowMillis;
+  }
+
+  private boolean isSmallBurst(long waitMillis, int queuedCount) {
+    return waitMillis < settings.maxQueueMillis() / SMALL_BURST_DIVISOR
+        && queuedCount < SUB_BATCHES_IN_A_SMALL_BURST * settings.minSubBatchLimit();
+  }
+
+  /** A worker that is slower than the others must not gather all that clients have in flight. */
+  private long fairCount() {
+    return Math.max(quotas.queueCount(), countIn(GROWTH_DIVISOR));
   }
 
   /** For a newcomer with that many ahead of it, of which that many more are welcome anyway. */
@@ -88,11 +109,11 @@ final class QueueLimit {
         Math.min(
             nowMillis + settings.maxQueueMillis() / CALM_DIVISOR,
             sheddingBeganMillis + settings.queueTimeoutMillis());
-    maxCount = shortQueueCount();
     return begins;
   }
 
-  private long shortQueueCount() {
-    return (long) (countPerMilli * settings.maxQueueMillis() / SHORT_WAIT_DIVISOR);
+  /** How many it answers in that part of the setting maxQueueMillis. */
+  private long countIn(int divisor) {
+    return (long) (countPerMilli * settings.maxQueueMillis() / divisor);
   }
 }

@@ -13,7 +13,7 @@ import baton.engine.cluster.settings.AdmissionSettings;
  * @param subBatchBytes about the most, likewise
  * @param underWayBytes a worker with large calls of this size under way holds further ones back.
  *     Those of all workers may go to one host, so this is a share of what that can hold
- * @param internalCount how many wakes may wait for a batch
+ * @param queueCount a worker's part of what may wait for a batch
  */
 record Quotas(
     int batchCount,
@@ -21,7 +21,7 @@ record Quotas(
     int subBatchCount,
     long subBatchBytes,
     long underWayBytes,
-    int internalCount) {
+    int queueCount) {
   private static final int MIN_BATCH = 32_768;
   private static final int MAX_BATCH = 500_000;
 
@@ -30,6 +30,7 @@ record Quotas(
 
   private static final int MIN_SUB_BATCHES_IN_HELD_BYTES = 8;
   private static final int SHARES_IN_A_SUB_BATCH = 2;
+  private static final int SHARES_IN_A_QUEUE = 3;
 
   /** One host may be sent this many times what a worker holds for its own clients. */
   private static final int HELD_BYTES_ON_A_HOST = 2;
@@ -51,6 +52,6 @@ record Quotas(
             / Math.max(
                 MIN_SUB_BATCHES_IN_HELD_BYTES, 2 * new BroadcastTree(workerCount).groupSize()),
         Math.max(MIN_UNDER_WAY_BYTES, settings.maxHeldBytes() / workerCount * HELD_BYTES_ON_A_HOST),
-        Math.max(share, settings.minSubBatchLimit() / 3));
+        Math.max(SHARES_IN_A_QUEUE * share, settings.minSubBatchLimit()));
   }
 }

@@ -18,8 +18,8 @@ import baton.steps.Range;
  */
 public record AdmissionSettings(
     @Help(
-            "Each worker runs at most four times its share of this many requests at once."
-                + " Zero lets it grow with the cluster.")
+            "Each worker queues about three times its share of this many requests, and runs at"
+                + " most four shares at once. Zero lets it grow with the cluster.")
         @Agreed
         @Range(min = 0, max = 1 << 24)
         int maxBatchSize,

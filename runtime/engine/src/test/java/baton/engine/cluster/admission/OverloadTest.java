@@ -13,6 +13,7 @@ import baton.engine.cluster.support.WorkerClock;
 import java.lang.reflect.Proxy;
 import java.util.Collections;
 import java.util.function.IntConsumer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +43,31 @@ class OverloadTest {
   private long answeredCount;
   private long longestWaitMillis;
 
+  @BeforeEach
+  void joinTenWorkers() {
+    admission.generationBegan(AdmissionSettings.DEFAULT, 10);
+  }
+
+  @Test
+  void aWorkerThatIsALittleTooSlowSendsItsClientsToTheOthers() {
+    offer(20_000, 1.1 * capacityPerMilli, 100);
+
+    assertThat(longestWaitMillis).isLessThan(600);
+  }
+
+  @Test
+  void whileItsQueueSinksMostOfTheUsualLoadGetsIn() {
+    offer(1_000, 20, 100);
+    while (refusedCount == 0) {
+      offer(10, 150, 100);
+    }
+    refusedCount = 0;
+
+    offer(3_000, 20, 100);
+
+    assertThat(refusedCount).isLessThan(1_000);
+  }
+
   @ParameterizedTest
   @CsvSource({"30, 100, 5", "30, 100, 2", "30, 1, 5", "3, 10, 5"})
   void aFloodIsRefusedAtOnceWithoutIdlingAndLeavesLittleBehind(
@@ -51,13 +77,13 @@ class OverloadTest {
     answeredCount = 0;
 
     offer(3_000, factor * capacity, postSize);
-    assertThat(longestWaitMillis).isLessThan(capacity < 10 ? 1_500 : 1_000);
+    assertThat(longestWaitMillis).isLessThan(capacity < 10 ? 1_500 : 600);
     longestWaitMillis = 0;
     offer(2_000, factor * capacity, postSize);
 
-    assertThat(longestWaitMillis).isLessThan(150);
+    assertThat(longestWaitMillis).isLessThan(capacity < 10 ? 1_100 : 150);
     assertThat((double) answeredCount).isGreaterThan(0.99 * 5_000 * capacity);
-    offer(400, 0.6 * capacity, postSize);
+    offer(capacity < 10 ? 1_500 : 400, 0.6 * capacity, postSize);
     assertThat(admission.queuedCount()).isLessThanOrEqualTo(postSize);
   }
 
@@ -66,7 +92,7 @@ class OverloadTest {
     offer(2_000, 150, 100);
     IntConsumer retriers =
         _ -> {
-          for (int sent = 0; sent < 3 && admission.heldCount() < 15_000; sent++) {
+          for (int sent = 0; sent < 3 && admission.heldCount() < 12_000; sent++) {
             post(nextClient++, 100, 0);
           }
         };
@@ -122,7 +148,7 @@ class OverloadTest {
 
   @Test
   void aBurstOnAnIdleWorkerIsNotRefused() {
-    offer(80, 1_000, 100);
+    offer(9, 1_000, 100);
     offer(10_000, 18, 100);
 
     assertThat(refusedCount).isZero();
@@ -145,6 +171,7 @@ class OverloadTest {
   @ParameterizedTest
   @ValueSource(ints = {10, 100, 1_000})
   void clientsThatWaitForTheirRepliesAreNotRefused(int postSize) {
+    admission.generationBegan(AdmissionSettings.DEFAULT, 3);
     capacityPerMilli = 10;
     int window = 30_000;
     run(
