@@ -34,6 +34,7 @@ These are single runs on a host of 32 cores with ten workers, which other tenant
 | an eighth of the age (13a7e91e) | 58, 100 | 7.0 | 10.0 | 6.8 |
 
 So the share now grows with the age, from a quarter at 50 ms to a half at 100, and the pause is 100 ms at most. Long waits are the sign that processors are short, and an idle cluster can afford its writes.
+On two overloaded workers, one run of each then gave 3.0 µs of HTTP a sale with lines and 2.7 without, and 3.5 and 3.0 in the driver.
 The pause also comes before the first part, which used to carry one or two replies.
 
 Streaming lowers the median, and cannot lower the p99: the slowest of 100 calls is about the p99 itself.
@@ -45,6 +46,7 @@ The rest of a real worker's 6 µs is not parsing. We take it for cold caches and
 
 - A fifth of the 2.0 µs went to finding byte offsets one character at a time. That now takes eight at a time.
 - A single call over HTTP/2 took 11.9 µs, and 11.1 in the driver, at 60,000 a second. The profile is flat: a quarter is Netty's flush, with four pooled buffers for each response, and an eighth is making a parser. Nothing there was changed.
+  After 25 s of warm-up, ten workers on a quiet host sold 151,000 a second that way with a hot p99 of 93 ms, and 209,000 when offered 220,000 (9d0a6d0d with `commitByMajority`, one run). The earlier 89,737 was measured while the JIT took half the CPU.
 
 ## The driver
 

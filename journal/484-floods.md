@@ -21,10 +21,10 @@ Nothing favoured a retry, so in a flood of five times the capacity every attempt
 | the oldest call has waited some time T | At five times the capacity the queue holds 5 T by then, and the door stays shut until it is empty. A stall looks the same. |
 | the queue has not been empty for a while (CoDel) | A bulk loader's never is, nor is the one that a failover leaves. |
 | the expected wait exceeds T | T must cover a failover, and a flood then leaves T of backlog. That drains only at the difference between capacity and load, which takes 2.5 T. |
-| **the expected wait exceeds the oldest call's by 0.5 s** | In a stall, and for a loader, the two are equal. A slow rise gets as far as 2.5 s. |
+| **the expected wait exceeds the oldest call's by 0.5 s** | For a loader the two are equal. A slow rise gets as far as 2.5 s, or three shares of a batch. |
 
-- The expected wait is the calls ahead, at the best rate of the last 4 s in which anything was answered. The present rate would make a frozen worker look like a flood.
-- While it sheds, the queue holds 0.1 s. Refused clients retry, and a loader with retries cannot be told from a flood. So shedding ends after 8 s, and a flood that goes on must prove itself again.
+- The expected wait is the calls ahead, at the best rate of the last 4 s in which anything was answered. A worker that answers under an eighth of that is stalled, and queues all that memory allows.
+- While it sheds, the queue sinks to 0.1 s. Refused clients retry, and a loader with retries cannot be told from a flood. So shedding ends after 8 s, and a flood that goes on must prove itself again.
 - Under 32 queued posts are never a flood. That is as many as one client of ours sends.
 - The HTTP threads get a copy of the limit, and refuse a post unparsed. That replaces the pause before a refusal, whose purpose was to spare the parsing.
 
@@ -40,6 +40,10 @@ The clients had a storm of their own: a sender that was refused took the next th
 
 - With 0.25 s of growth, an opening whose first 100 ms ran at a tenth of the rate was taken for a flood. By ratios it is one, so the first 4,096 calls are exempt for a second.
 - The first version added the burst to the allowed growth, and gave retries up to 2 s. That let in over a second of backlog, which the usual buyers alone nearly sustained, since refusing 1.5 million a second takes cores from the same host.
+- **The count that we had deleted was also a load balancer.** Clients send evenly, so the slowest worker gathers whatever they have in flight. Its waits grow slowly, which the rule allowed up to 2.5 s, while the others had room.
+  After a kill the p99 rose for 5 s, to 2.5 s, where 0.3.1's path was back in 4 s. We found that cause by reading. The three shares are back, but for stalls, and they also bound a burst.
+- **Shedding shut the door until the queue was down to 0.1 s.** So a small excess had every call refused for as long as the backlog lasted: an opening had 191,859 retries, and a p99 of 1.4 s. The limit now sinks at a quarter of the rate.
+- The order among retries is coarse. Between waits of 1 and 2 s the credit differs by only 170 ms, and a queue that is drained in bursts varies by as much. On four starved cores, where the retries alone matched the capacity, a buyer was overtaken by 2.5 s. So there is no strict bound in time.
 
 These are single runs on a host of 32 cores, with ten workers and the driver.
 
@@ -47,6 +51,9 @@ These are single runs on a host of 32 cores, with ten workers and the driver.
 | --- | --- | --- | --- | --- | --- |
 | 0.3.1, with the driver of then | 303,993 | 85% | 6.7 million | 4,800 over all; back 3 s after the end | 4.6 s |
 | the first version (13a7e91e) | 239,207 | 82% | 0 | 938, 1,744, 1,810, 1,769, 1,695; then 1,695, 991, 112 | 1.8 s |
+| the same with retries' credit of 1 s (9d0a6d0d) | 243,825 | 86% | not recorded | 888, 1,761, 2,326, 2,080, 2,293; then 1,933, 1,785, 1,343 | 2.5 s |
+
+The second refused 7.09 million, after a median of 4.4 ms and a p99 of 287.
 
 ## Chains on a cold cluster (P13)
 
