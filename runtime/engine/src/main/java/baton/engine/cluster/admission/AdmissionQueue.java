@@ -142,7 +142,7 @@ public final class AdmissionQueue {
 
   /** For the post of a client that has nothing queued. */
   public Headroom headroom() {
-    return headroomBehind(nextTurnsCount);
+    return headroomBehind(nextTurnsCount, groupCount - singleCount);
   }
 
   /**
@@ -158,17 +158,21 @@ public final class AdmissionQueue {
             ? Math.min(nextTurnsCount, (long) SINGLE_CALLS_DIVISOR * singleCount)
             : nextTurnsCount;
     long aheadCount = Math.min(queuedCount, sharedCount + ownCount * queues.size());
-    boolean sheds = !headroomBehind(aheadCount).admits(0, waitedMillis);
+    int sameKindCount = count == 1 ? singleCount : groupCount - singleCount;
+    boolean sheds = !headroomBehind(aheadCount, sameKindCount).admits(0, waitedMillis);
     if (sheds) {
       reachedLimit();
     }
     return sheds;
   }
 
-  /** A few posts are no flood, however long they are: their clients wait before they send more. */
-  private Headroom headroomBehind(long aheadCount) {
+  /**
+   * A few posts are no flood, however long they are: their clients wait before they send more.
+   * Single calls and longer posts are counted apart, so that neither kind shuts the other out.
+   */
+  private Headroom headroomBehind(long aheadCount, int sameKindCount) {
     long assuredPosts = Math.ceilDiv(settings.minSubBatchLimit(), PLACES_FOR_AN_ASSURED_POST);
-    return limit.headroom(aheadCount, (assuredPosts - groupCount) * TURN_COUNT);
+    return limit.headroom(aheadCount, (assuredPosts - sameKindCount) * TURN_COUNT);
   }
 
   private void reachedLimit() {

@@ -113,15 +113,19 @@ class OverloadTest {
     assertThat(admission.shedsLoad(nextClient, 1, 0)).isFalse();
   }
 
-  @Test
-  void aFloodOfPostsDoesNotShutOutSingleCalls() {
-    offer(2_000, 150, 100);
+  /** The flood takes each place as soon as it is free. */
+  @ParameterizedTest
+  @CsvSource({"10, 1", "40, 1", "50, 1", "250, 1", "1, 10", "1, 250"})
+  void neitherPostsNorSingleCallsShutTheOthersOut(int floodSize, int otherSize) {
+    offer(2_000, 5 * capacityPerMilli, floodSize);
 
     run(
-        1_000,
+        2_000,
         _ -> {
-          post(nextClient++, 100, 0);
-          assertThat(admission.shedsLoad(nextClient, 1, 0)).isFalse();
+          for (int tries = 0; tries < 100; tries++) {
+            post(nextClient++, floodSize, 0);
+          }
+          assertThat(admission.shedsLoad(nextClient, otherSize, 0)).isFalse();
         });
   }
 
