@@ -83,8 +83,23 @@ At the peak of 264,000 the leader's thread was no busier than the others', so se
 
 `benchmarks/faults/run.py arcade` passed 22 faults with it on: kills, pauses and power losses of the leader and of log nodes, old, empty, full and damaged log disks, and four kinds of blackout.
 
+`SpoolSimulation` passed 20,000 further seeds, with 3.4 million commits by spools and 450,000 adoptions. Eight in seventeen seeds of `baton simulate faults` have spools.
+
+## The log nodes' CPU
+
+It is nearly a fixed cost: 1.9 cores for 10,000 sales a second on four shared cores, and 2.5 for 200,000 on a quiet host. It follows the number of appends, and the optimising compiler.
+A minute after the start, that compiler took 44% of a log node's samples. Appends took 22%, of which the three syncs were 8.
+
+| tried, one run each at 10,000 a second | the log's CPU a sale | manifests a second | |
+| --- | --- | --- | --- |
+| as it is | 195 µs | 183 | |
+| only the first compiler | 140 µs | 241 | Not kept. The cost should end once Kafka is compiled, which was not measured, and TLS needs the second compiler |
+
+A spool is asked for one acknowledgment instead of all, since the broker's list of delayed requests took 4 to 7% of the samples. That was not timed.
+
 ## What gets worse
 
+- **A takeover takes longer:** 20 to 35 ms on shared cores, for a new connection, a seal and a read, and more when they are starved. Each worker could keep its connections ready. A planned change pays nothing, since its last snapshot closes the spools.
 - **A new commit may be on two disks only,** as a rule for 50 ms. If both go back, it is lost, and the workers' notes refuse that log. Before, that took two as well while a node was down, and else three.
 - **A takeover can wait for a missing log node.** That needs the leader's death, one node down, and another restarted since the leader last listed it.
   After a blackout that one node does not survive, the log itself [waits for that node](../docs/guarantees.md#progress), since two that restart together cannot vouch for each other. So nothing changes there, unless the operator trusts both disks.
