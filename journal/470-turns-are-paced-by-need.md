@@ -18,7 +18,7 @@ On one host a message costs about 16 µs, and a sale waited for about ten turns 
 | One unanswered bundle on each link, as in Nagle's rule | It needs acknowledgments, and two paced ends slow each other down. Not built |
 | **The round trip of the pings that workers send anyway** | It includes the kernel, a tunnel and the receiver. It also includes mere distance, where turns then stay as long as before |
 
-`PacketPrice` divides that cost by the share of the last 20 ms in which the engine thread was idle. So messages take about as much time as is left idle, and a full thread is paced as before. `frameMicros` is now only the most that a message may be given.
+`PacketPrice` divides that cost by the square of the share of the last 20 ms in which the engine thread was idle. So a thread that is four fifths full is paced as before. `frameMicros` is now only the most that a message may be given.
 A worker counts messages as dear until a ping has come back.
 
 ## What was measured
@@ -48,3 +48,12 @@ Ten workers on 32 cores, at 213,000. The cores waited 223 s for their host, and 
 
 **"A quarter of a ping is the cost of a message."** The first two rows put it at 17 µs, yet workers sent only half as many again as at the fixed pace, which was 11 in 100. A ping wakes three sleeping threads, and under load each waits for a processor. So the price stayed near its cap where it was meant to fall.
 It is now an eighth of the quickest of the last 512 to 1,024 pings. A round trip of 2 ms still gives the cap.
+
+On one host that is 10 to 12 µs. Divided by the idle share alone, it would give engines that are 80% full, as at the peak, five times the messages of the fixed pace. Hence the square. That is reasoning, and was not timed.
+
+With the new cost and no square, three workers at 20,000 a second took these mean times, in three turns. The log took 9 to 17 ms there, so only the legs say much.
+
+| | travel, ms | positions | packets in 100 requests | engine thread, µs a sale |
+| --- | --- | --- | --- | --- |
+| fixed | 4.2, 2.1, 2.1 | 2.3, 1.0, 1.0 | 21, 26, 26 | 41, 43, 39 |
+| by need | 1.9, 1.8, 1.6 | 0.7, 0.6, 0.6 | 27, 28, 28 | 44, 41, 43 |

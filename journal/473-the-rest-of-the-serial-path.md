@@ -17,7 +17,7 @@ Ten workers on one host, at 100 a second, with [the trace](prototypes/wait-trace
 
 Most cold checkouts there missed their section at the host, and were struck. The empty batch began a manifest, and the second try waited behind that append. On three workers, a cold checkout waited 2.3 ms for its manifest, and a hot one 0.03.
 
-A report now says whether any answer waits for it. If none does, the leader gives it 10 ms to share the next manifest. An earlier leader ignores the field.
+A report now says whether any answer waits for it. If none does, the leader gives it 10 ms to share the next manifest. An earlier leader ignores the field. The cold checkouts' 2.3 ms fell to 0.5 and 0.04, in two stages of six seconds.
 
 ## What we did not build
 

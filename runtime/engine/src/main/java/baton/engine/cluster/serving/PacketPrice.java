@@ -1,9 +1,10 @@
 package baton.engine.cluster.serving;
 
 /**
- * How much of a turn's time one peer message must be given: what it costs, over the share of the
- * time that the worker's thread is idle. So messages take about as much time as is left idle, and a
- * thread that has none to spare sends as few as the settings allow.
+ * How much of a turn's time one peer message must be given: what it costs, over the square of the
+ * share of the time that the worker's thread is idle. So messages take most of an idle thread's
+ * time, and little of a busy one's. A thread that is nearly full sends as few as the settings
+ * allow, since its peers are then mostly full too, and must read them.
  *
  * <p>The cost is read from the round trips of pings, since much of it is paid outside this process:
  * in the kernel, in a tunnel, and by the receiver. Where a round trip is long only for its
@@ -58,7 +59,7 @@ final class PacketPrice {
     if (elapsedNanos >= PERIOD_NANOS) {
       double idleShare =
           Math.clamp(idleNanos - idleAtStartNanos, 1, elapsedNanos) / (double) elapsedNanos;
-      priceNanos = (long) Math.min((double) maxNanos, costNanos / idleShare);
+      priceNanos = (long) Math.min((double) maxNanos, costNanos / (idleShare * idleShare));
       periodStartNanos = nowNanos;
       idleAtStartNanos = idleNanos;
     }

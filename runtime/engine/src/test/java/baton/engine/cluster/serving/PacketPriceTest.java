@@ -21,7 +21,8 @@ class PacketPriceTest {
     measure(160_000);
 
     assertThat(afterAPeriod(100)).isEqualTo(20_000);
-    assertThat(afterAPeriod(25)).isEqualTo(80_000);
+    assertThat(afterAPeriod(50)).isEqualTo(80_000);
+    assertThat(afterAPeriod(25)).isEqualTo(MAX_NANOS);
     assertThat(afterAPeriod(0)).isEqualTo(MAX_NANOS);
   }
 
@@ -45,7 +46,7 @@ class PacketPriceTest {
   void aLoneWorkerNeedsNoPing() {
     price = new PacketPrice(MAX_NANOS, /* hasPeers= */ false, 0, 0);
 
-    assertThat(afterAPeriod(50)).isEqualTo(2 * PacketPrice.MIN_COST_NANOS);
+    assertThat(afterAPeriod(50)).isEqualTo(4 * PacketPrice.MIN_COST_NANOS);
   }
 
   private void measure(long roundTripNanos) {
