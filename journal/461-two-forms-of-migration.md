@@ -47,3 +47,14 @@ Nothing checks the type arguments *inside* an answer that a migration hands on, 
 
 It read the base and the deltas from the oldest on, and rewrote an entity for each old version. It now reads from the latest on, and remembers 32 MB of keys.
 In `SweepTest`, 200 entities with 8 versions each took 1,655 positions before, and now take fewer than 400. A worker stops sweeping once another leads, which has no test of its own.
+
+## A list of names was inference too
+
+An independent tester then found silent wrong values in a sorted collection whose order the same deploy changed. The review let a migration use one up, if it called only methods that seemed to copy, by their names.
+`old.merge(S, 10, Integer::sum)` missed its key and stored 10 where plain Java gives 11. So did `put`, `add`, `PriorityQueue.poll`, `Objects.equals`, and every migration of runs, which had no such guard.
+
+| option | verdict |
+| --- | --- |
+| Also refuse if the collection's size has changed | Built first. It mends `merge` and `add`, but not `poll`, `equals` or runs. |
+| Hand the migration that collection sorted anew | It needs a rule for keys that become equal, and for keys that are still to be migrated. Not built. |
+| Always refuse | Chosen. It deletes the list of names. A new order now takes two deploys, by way of a list. |

@@ -64,3 +64,27 @@ The rehearsal, spools, resting and the shorter way to a host were each built on 
 1. Does the opening keep up at scale 1, where the stores are large and the loading leaves little time to rehearse?
 2. Do spools hide a log node that loses much of its time?
 3. Do the right workers rest, and does that gain more than it costs?
+
+## After the first changes
+
+This is one run of 735f192b with `commitByMajority`, on other machines of the same kind, which lost 1 to 38% of their time. [Its tables](results/speed/machine-time-735f192b.md) have every machine, and its audit passed.
+The step came 150 s after the start, not 120, since the loading took 62 s of those.
+
+```sh
+bin/baton bench --urls ... --bulk 100 --opening --idle 150 --scale 1 --rate 213000,213000,600000,100 --seconds 60,40,12,5     # seed 64492840517120
+```
+
+| | sold a second | typical | the slowest 1% | mean waits, in ms | a usual worker's time |
+| --- | --- | --- | --- | --- | --- |
+| the opening's minute | 200,388; it keeps up from second 2 | 53 ms cold, 63 hot | 465 ms; 66 to 354 in each second from the tenth | travel 19, positions 10, run 6, commit 11 | 22% computing, 21% kernel, 5% stolen, 52% idle; 22 MB/s sent |
+| the next 40 s | 200,513 | 0.6 to 0.8 s | 6.9 s | admission 696, at the host 85 | 27% computing, 20% kernel, 44% idle |
+| 600,000 offered | 287,987 | overloaded | | at the host 143, commit 43 | the hot host's machine is 18% idle |
+| alone | | 16 ms hot, 27 cold | 35 and 61 ms | travel 9, commit 6 | |
+
+1. **The opening keeps up,** though workers needed 46 to 75 s to rehearse, and not all had ended.
+2. **Spools hide a slow log node.** One lost 27% of its time, and an append to all three took 95 ms, while a commit took 11.
+3. **The right worker rested, and its return cost more than its slowness.** It lost 23% of its time throughout. It came back when its rest had run out, was as slow as before, and rested again 9 s later. The hot event moved to another host, and the backlog lasted 30 s.
+4. **That resting worker took itself for quiet, and rehearsed.** It asked every busy member to scan its store, which took 0.2 cores on each.
+5. **Refused calls starved in the backlog.** One buyer was overtaken by 13 s.
+
+The last three were then mended, and none of them had shown on one host.
