@@ -69,6 +69,26 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [453. Pages that say only what they know](453-pages-say-what-they-know.md)
 - [455. Measuring the opening, noise and floods](455-measuring-the-opening.md)
 - [460. Checking migrations and the upgrade](460-checking-migrations-and-the-upgrade.md)
+- [461. Two forms of migration, and no inference](461-two-forms-of-migration.md)
+- [462. A secret for reads too](462-a-secret-for-reads.md)
+- [465. The dress rehearsal](465-the-dress-rehearsal.md)
+- [466. Options of the JIT, for a sudden load](466-options-of-the-jit.md)
+- [470. Turns are paced by need](470-turns-are-paced-by-need.md)
+- [471. Two hops to the host](471-two-hops-to-the-host.md)
+- [472. A loop over cold entities takes one round trip](472-a-loop-takes-one-round-trip.md)
+- [473. The rest of the serial path](473-the-rest-of-the-serial-path.md)
+- [476. Digests from the undo log](476-digests-from-the-undo-log.md)
+- [477. Seven ways to fetch a queue's next keys](477-seven-ways-to-fetch-the-next-keys.md)
+- [478. What a sale still costs](478-what-a-sale-still-costs.md)
+- [483. Answering each call of a batch when it is done](483-answering-each-call.md)
+- [484. Telling a flood from a backlog](484-floods.md)
+- [489. 489. Committing at the speed of a majority](489-committing-at-a-majority.md)
+- [493. A slow worker rests](493-a-slow-worker-rests.md)
+- [494. What the scheduler keeps across generations](494-what-outlives-a-generation.md)
+- [495. Foreseen collections, fills, and two faults of drains](495-pauses-that-are-no-deaths.md)
+- [510. Where the time goes on sixteen machines](510-where-the-time-goes-on-sixteen-machines.md)
+- [511. Storage was left alone](511-storage-was-left-alone.md)
+- [512. Tests of real processes wait for the cores](512-tests-wait-for-the-cores.md)
 
 What these changes came to is in [the results](results/wrong-answers-0.4.0.md).
 
