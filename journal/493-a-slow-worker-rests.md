@@ -42,6 +42,10 @@ One run each on a quiet host of 32 cores, at 213,000 requests a second, after a 
 
 **The ordinary worker met its target, the hot host missed it by one second, and the leader by six.** The leader's was the first change in those processes' lives, and the compiler took 17.5 µs a sale in that run.
 
+A later build (af130b7f), after a rehearsal and with commits by a majority, was run once with a noisy leader: 60; 372, 1,019, 1,466, 1,531, 385, 70, 62, with a gap of 0.23 s. **That still misses by three seconds.**
+We do not have the times of its finding and its claim. On 16 machines they lay 0.3 to 4.4 s apart, the longest under a backlog. The plan waits for its standbys and for two snapshots through the slow worker, while the backlog grows.
+Draining at once, or passing the lead before the snapshot, is the next thing to try.
+
 ## On 16 machines
 
 A worker whose machine lost 23% of its time was found by its pauses, and rested through an opening that had a p99 of 465 ms. Idle, it looked well. It came back in the middle of the next stage, was found again 4 s later, and needed 4.4 s to shed its work under that backlog.
@@ -61,4 +65,4 @@ One seed in nine has a noisy worker, and then a second.
 
 - **Steady theft of a machine's time** shows only where it makes pauses, or a slow network. A hot object has stayed on a machine that lost 28% while others lost none. Hosts could be chosen by their machines' stolen time. This machine has none to test that with.
 - Nobody rests in a cluster of over 24 workers. Its grid would have to be laid over the working members alone.
-- No half-hour without faults was run.
+- No half-hour without faults was run. The study's test of a noisy leader could not be judged on three cores, where 30% of the calls were late without any noise. With a fifth of its load, 31% were with it.

@@ -43,6 +43,9 @@ With that, the origins' hints only did harm (507 to 1,238 ms for TPC-C), and wer
 
 **TPC-C gains nothing,** and one seed lost. Its hosts hold many objects that are not hot, which are not handed on.
 
+On the 32-core host, at 213,000 a second and after a rehearsal, one run each of af130b7f gave these p99s in ms, by second. A leave: 53; 201, 161, 96, 80, 74, with a longest wait of 251. A kill: 116; 864, 1,089, 774, 123, 129, with a gap of 0.56 s.
+Before this work, with no rehearsal, a kill gave 95; 946, 1,433, 864, 581, 160. **So the p99 is back in three seconds, and not in two.** A join and a deploy were not timed again.
+
 ## What is left
 
 - An owner keeps nothing for the partitions that move, so a tenth of the objects are found the old way.
