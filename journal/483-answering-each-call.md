@@ -32,8 +32,9 @@ These are single runs on a host of 32 cores with ten workers, which other tenant
 | --- | --- | --- | --- | --- |
 | whole posts (6fff2279) | 66, 102 | 7.1 | 6.1 | 4.6 |
 | an eighth of the age (13a7e91e) | 58, 100 | 7.0 | 10.0 | 6.8 |
+| an eighth, rising to a half at 200 ms (af130b7f) | not comparable | | 9.9 and 10.0, against 6.3 for 0.3.1 | |
 
-So the share now grows with the age, from a quarter at 50 ms to a half at 100, and the pause is 100 ms at most. Long waits are the sign that processors are short, and an idle cluster can afford its writes.
+The third row gained nothing, probably since cold replies come while a post is young, and only the hot ones late. The share still grows with the age, but now from a quarter at 50 ms to a half at 100, and the pause is 100 ms at most. Long waits are the sign that processors are short, and an idle cluster can afford its writes.
 On two overloaded workers, one run of each then gave 3.0 µs of HTTP a sale with lines and 2.7 without, and 3.5 and 3.0 in the driver.
 The pause also comes before the first part, which used to carry one or two replies.
 

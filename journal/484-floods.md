@@ -52,8 +52,10 @@ These are single runs on a host of 32 cores, with ten workers and the driver.
 | 0.3.1, with the driver of then | 303,993 | 85% | 6.7 million | 4,800 over all; back 3 s after the end | 4.6 s |
 | the first version (13a7e91e) | 239,207 | 82% | 0 | 938, 1,744, 1,810, 1,769, 1,695; then 1,695, 991, 112 | 1.8 s |
 | the same with retries' credit of 1 s (9d0a6d0d) | 243,825 | 86% | not recorded | 888, 1,761, 2,326, 2,080, 2,293; then 1,933, 1,785, 1,343 | 2.5 s |
+| the burst no longer added to the growth, on eight workers (af130b7f) | 288,788 | 100% | not recorded | 880, 1,515, 1,392, 970, 843; then 884, 553, 56 | 2.6 s |
 
-The second refused 7.09 million, after a median of 4.4 ms and a p99 of 287.
+The last two refused 7.1 million each, after a median of 4.4 and 2.7 ms, and a p99 of 287 and 197. So the slowest refusals miss the target of 100 ms. We did not find out whether the driver or the workers delay them.
+All of these runs came before the three shares and the sinking limit.
 
 ## Chains on a cold cluster (P13)
 
