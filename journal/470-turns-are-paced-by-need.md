@@ -57,3 +57,29 @@ With the new cost and no square, three workers at 20,000 a second took these mea
 | --- | --- | --- | --- | --- |
 | fixed | 4.2, 2.1, 2.1 | 2.3, 1.0, 1.0 | 21, 26, 26 | 41, 43, 39 |
 | by need | 1.9, 1.8, 1.6 | 0.7, 0.6, 0.6 | 27, 28, 28 | 44, 41, 43 |
+
+Ten workers on a quiet host, with commits at a majority, the new cost and no square. Each line is one stage of 6 s, in this order, in one cluster:
+
+| at 213,000 | hot and cold medians, ms | cold p99 | packets in 100 requests | engine thread, µs a sale | all threads |
+| --- | --- | --- | --- | --- | --- |
+| by need | 29.1, 18.9 | 58 | 66 | 35.6 | 90.7 |
+| fixed | 33.3, 30.7 | 61 | 17 | 20.7 | 68.4 |
+| half the price | 26.6, 16.6 | 48 | 83 | 39.5 | 95.4 |
+| no rest between turns | 23.9, 15.2 | 46 | 71 | 39.3 | 94.8 |
+| a third of the gap between seals | 22.8, 16.9 | 61 | 70 | 35.1 | 88.5 |
+| a quarter of the price, and both of those | 24.1, 15.8 | 45 | 93 | 41.2 | 97.7 |
+| by need, again | 25.3, 17.5 | 44 | 66 | 34.1 | 86.1 |
+
+The peak was 299,000 at the fixed pace, and 289,000 by need, at 68.6 and 70.4 µs. So the shorter wait costs about 20 µs a sale while there is time to spare, and without the square it cost 3% of the peak. The other changes gained less than the two like stages differ, and were left out.
+
+## What stands in the way of a p99 of 30 ms
+
+These are the first line's legs, in ms: the median, and the mean of the slowest 1%.
+
+| | travel | seal | positions | queue | run | report | for a manifest | append | word |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold | 2.1, 3.5 | 0.3, 0.7 | 1.7, 2.3 | 0.2, 0.4 | 0.6, 1.1 | 0.6, 0.8 | 2.6, **32.3** | 4.3, **29.2** | 0.5, 0.9 |
+| hot | 4.0, 9.9 | 0.7, 1.2 | 3.3, 4.0 | 1.2, 4.0 | 3.1, 8.8 | 0.7, 1.2 | 2.5, **25.8** | 4.3, **24.6** | 0.5, 0.8 |
+
+- **The slowest 1% wait for slow appends,** their own and the one before it. We did not find what holds those up. The witness's note has the same tail (1.2 ms, 6.6 for 1%, and 30 at worst), so the host's one disk is a suspect, and so is the leader's collector.
+- **A hot request takes 10 ms more than a cold one,** on every leg that passes its host's thread. That thread takes a job's envelopes only after the job before it has run.
