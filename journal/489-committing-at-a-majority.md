@@ -83,6 +83,11 @@ At the peak of 264,000 the leader's thread was no busier than the others', so se
 
 `benchmarks/faults/run.py arcade` passed 22 faults with it on: kills, pauses and power losses of the leader and of log nodes, old, empty, full and damaged log disks, and four kinds of blackout.
 
+Another 11 passed on the last code, with three more blackouts.
+
+A probe with six workers and one noisy log node could not give its verdict on four shared cores, since 8 to 42% of its calls took over 50 ms with no noise. Of the calls sent while that node was stopped, 93% were that late without spools, and 6 and 16% with them.
+Its quiet median was 27 ms without them, and 27, 35 and 45 with them, on other builds and at other moments. So **where cores are short, spools may cost latency,** since they make more appends. Time that before they become the default.
+
 `SpoolSimulation` passed 20,000 further seeds, with 3.4 million commits by spools and 450,000 adoptions. Eight in seventeen seeds of `baton simulate faults` have spools.
 
 ## The log nodes' CPU
