@@ -14,7 +14,7 @@ With only the JIT's first compiler the first second was four times better, and a
 
 ## What it gave
 
-Each row is one run, with no file of samples, and every audit passed. The small runs had two workers, three log nodes and the driver on six cores of a crowded host, at 30,000 a second, with 70 to 110 s before the step. Those on the host measured 20 s.
+Each row is one run, with no file of samples unless it says so, and every audit passed. The small runs had two workers, three log nodes and the driver on six cores of a crowded host, at 30,000 a second, with 70 to 110 s before the step. Those on the host measured 20 s.
 
 | | sold in the first second | keeps up from second | p99 of the run | p99 of the first seconds, ms |
 | --- | --- | --- | --- | --- |
@@ -22,11 +22,15 @@ Each row is one run, with no file of samples, and every audit passed. The small 
 | small, the first version | 26,530 | 2 | 106 | 216; 98; 47 |
 | small, with [less inlining](466-options-of-the-jit.md) | 27,291 | 1 | 62 | 144; 44; 39 |
 | the same after a deploy, while it still rehearsed | 27,577 | 1 | 60 | 122; 39; 44 |
+| small, the last version, with a file of one checkout | 27,399 | 1 | 63 | 149; 39; 63 |
 | the host, before (five runs of 60 s) | 1,000 to 4,000 | 15 to 18 | 6,980 to 10,355 | over 8,000 |
 | the host, the first version | 155,000 | 2 | 365 | 643; 284; 165 |
 | the host with less inlining, 4% stolen, and an admission that was mended later | 103,000 | 2 | 1,040 | 720; 1,065; 1,417 |
+| the host with the mended admission, the JVM's own inlining, and 85 s before the step | 158,000 | 2 | | 639; 610; 704; then 53 to 92 |
 
-In the small runs a worker's optimising compiler took about 5,300 methods before the step, and 20 to 35 in the second after it. It discarded 4 to 13 then. What is left is mostly the real store's size, as in `IndexTable.newerMatch`, and the metrics' counters.
+So Kestrel needs no file. TPC-C, with none, was offered 40,000 a second on the six cores. It answered 24,797 a second in its first five, and kept up from second 7. Opened at once and with no rehearsal, it answered 1,557, and kept up from second 27.
+
+In the small runs a worker's optimising compiler took 5,200 to 6,200 methods before the step, and 16 to 35 in the second after it. It discarded 4 to 15 then. What is left is mostly the real store's size, as in `IndexTable.newerMatch`, and the metrics' counters.
 The log nodes are not rehearsed. Loading and the idle calls had given each about 1,900 compiled methods, and it added 5 to 20 a second in the sale, with next to none discarded.
 
 ## What to run the calls on
@@ -73,6 +77,7 @@ The issue asked for recent logged calls. The log's tail holds 0.7 s of them on a
 - **Not at a low priority.** A starved thread holds up every safepoint, and so the real worker, and the compiler's threads could not be lowered with it. It yields instead, within 0.1 s of real work.
 - **Only on idle processors.** We first thought that fair scheduling would do. But four workers on four cores kept 100 real calls a second waiting 130 ms at the median, and a starved collection of 0.8 s had one taken for dead.
   Now a rehearsal pauses for up to a second whenever the real engine thread has waited for a processor for a fifth of the last 100 ms. With 15% and 1.5 s, the median there was 30 ms and nobody was replaced, but 70 s were not enough to finish a script.
+  With three cores for each worker, the pauses came to 3 and 6 s.
 - **Never in a busy cluster.** On sixteen machines a worker that had been sent to rest had no work, so it rehearsed in the middle of the sale, and had the others scan their stores. The cluster's position now counts too, and a busy worker gives a scan up.
 - **Not on a small heap.** It held about 65 MB, and asks for 1.2 GB free. That also keeps it out of the tests that start small workers on a crowded machine.
 - **Later after real load,** by up to 45 s, since that worker is mostly warm, and a measurement of lone calls often follows.
@@ -87,7 +92,8 @@ On the quiet host the p99 of seconds 11 and 12 was 266 and 260 ms, between secon
 
 ## What stands in the way
 
-- The first second's p99 on the host is several times a later one's. We did not separate the shares of admission, of the scheduler's learning, of the log nodes and of the driver's new connections in it.
+- The first second's p99 on the host is several times a later one's. No one cause is left. In a small run a call of the first second waited 12.5 ms to be admitted, against 0.1 later; 17.4 for its result, against 4.3; and 27.8 for its commit, against 15.7, of which the log's share rose by 6.5.
+  None of those was cured or timed by itself, nor was untouched memory, since a rehearsal touches the young generation anyway.
 - HTTP/2, the log's client, spools, effects' deliveries and reads from a real disk are not rehearsed.
 - A deploy in the middle of a sale cannot rehearse. In a small run its second had a p99 of 340 ms, and the next one 133.
 - A rehearsal leaves about 400 MB of garbage in the old generation, which brings the first full collection nearer. Collecting it at once would stop a worker that has much state for too long.

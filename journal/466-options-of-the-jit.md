@@ -24,6 +24,9 @@ The fear was for that rate, and a rehearsal could lower it too, since it runs wo
 At the quiet host's peak, a rehearsed cluster with less inlining took 27.0 µs on its engines and 15.8 on its hosts, and 81.5 in all. One that sales had warmed, with the defaults, took 27.1, 14.9 and 85.3. They sold 267,000 and 282,000, but the first had 4% of its time stolen.
 So the two together may cost 1 to 2.5 µs of about 30 on those threads, which single runs cannot separate from the noise. We took them for the shorter rehearsal, and since discarded code comes back sooner after a failover.
 
+`bin/baton actors --shards 1` first seemed to show the hot host 18% slower. Then we swapped the cores. On one three, it took 6.5 and 6.6 µs with the defaults, 6.1 with both options and 7.5 with only the first. On the other three it took 8.5, 8.1 and 7.6.
+So the cores differed by more than the options. A quiet host has not compared them in turn.
+
 Forbidding speculation [cost 17 to 25%](269-cold-code-at-a-failover.md), and a rehearsal leaves it little to gain, so it was not tried again. Nor were profiles in the ahead-of-time cache, which cannot know the application's classes.
 
 ## Full collections that code sets off
