@@ -14,7 +14,7 @@ With only the JIT's first compiler the first second was four times better, and a
 
 ## What it gave
 
-Each row is one run, with no file of samples unless it says so, and every audit passed. The small runs had two workers, three log nodes and the driver on six cores of a crowded host, at 30,000 a second, with 70 to 110 s before the step. Those on the host measured 20 s.
+Each row is one run, with no file of samples unless it says so, and every audit passed. The small runs had two workers, three log nodes and the driver on six cores of a crowded host, at 30,000 a second, with 70 to 110 s before the step. Those on the host measured 20 s or less.
 
 | | sold in the first second | keeps up from second | p99 of the run | p99 of the first seconds, ms |
 | --- | --- | --- | --- | --- |
@@ -26,7 +26,7 @@ Each row is one run, with no file of samples unless it says so, and every audit 
 | the host, before (five runs of 60 s) | 1,000 to 4,000 | 15 to 18 | 6,980 to 10,355 | over 8,000 |
 | the host, the first version | 155,000 | 2 | 365 | 643; 284; 165 |
 | the host with less inlining, 4% stolen, and an admission that was mended later | 103,000 | 2 | 1,040 | 720; 1,065; 1,417 |
-| the host with the mended admission, the JVM's own inlining, and 85 s before the step | 158,000 | 2 | | 639; 610; 704; then 53 to 92 |
+| the host, quiet, with that admission, the JVM's own inlining, and 85 s before the step | 158,000 | 2 | | 639; 610; 704; then 53 to 92 |
 
 So Kestrel needs no file. TPC-C, with none, was offered 40,000 a second on the six cores. It answered 24,797 a second in its first five, and kept up from second 7. Opened at once and with no rehearsal, it answered 1,557, and kept up from second 27.
 

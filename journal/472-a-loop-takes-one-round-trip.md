@@ -6,7 +6,7 @@ mvn -pl verification/conformance -am test -Dtest=IndependentCallsTest
 
 ## The problem
 
-A workflow that read or paid 20 cold entities took a hop for each. A scout finds such keys in one trial, but `JourneyLength` [learnt that](262-chains-of-cold-objects.md) only from a traveller that used up its 64 hops.
+A workflow that read or paid 20 cold entities took a hop for each. A scout finds such keys in one trial, but `JourneyLength` [learnt that](262-chains.md) only from a traveller that used up its 64 hops.
 
 ## The options
 
