@@ -19,6 +19,7 @@ final class SendLoop implements LoadBalancer.Listener {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MIN_TICK_NANOS = TICK_NANOS / 20;
   private static final int MAX_DOUBLINGS = 4;
+  private static final int MIN_BATCHES_IN_A_WIDE_WINDOW = 50;
 
   private final EventLoop loop;
   private final LoadBalancer workers;
@@ -104,7 +105,19 @@ final class SendLoop implements LoadBalancer.Listener {
       inFlight++;
     }
     return gathered.size() == options.batchSize()
-        || (!gathered.isEmpty() && now - gatheringSinceNanos >= options.linger().toNanos());
+        || (!gathered.isEmpty()
+            && now - gatheringSinceNanos >= options.linger().toNanos()
+            && !waitsForRoom());
+  }
+
+  /**
+   * Streamed replies free a full window a few places at a time. To send each few would break the
+   * load into ever smaller batches, so a batch that is a small part of the window fills first.
+   */
+  private boolean waitsForRoom() {
+    return !options.linger().isZero()
+        && inFlight >= options.inFlight()
+        && options.inFlight() >= MIN_BATCHES_IN_A_WIDE_WINDOW * options.batchSize();
   }
 
   @Override
