@@ -88,3 +88,9 @@ bin/baton bench --urls ... --bulk 100 --opening --idle 150 --scale 1 --rate 2130
 5. **Refused calls starved in the backlog.** One buyer was overtaken by 13 s.
 
 The last three were then mended, and none of them had shown on one host.
+
+## The last questions
+
+1. Do the mends of those three faults hold, through two minutes at the full rate?
+2. What do the same machines give without `commitByMajority`, which is the default, and with 0.3.1?
+3. If the hot event's worker dies in the opening's fifth second, how long is the longest wait?
