@@ -58,3 +58,5 @@ An independent tester then found silent wrong values in a sorted collection whos
 | Also refuse if the collection's size has changed | Built first. It mends `merge` and `add`, but not `poll`, `equals` or runs. |
 | Hand the migration that collection sorted anew | It needs a rule for keys that become equal, and for keys that are still to be migrated. Not built. |
 | Always refuse | Chosen. It deletes the list of names. A new order now takes two deploys, by way of a list. |
+
+That rule judged each collection after the migrations, so one that had been searched and then emptied or refilled still passed. The review now also keeps the keys in their stored order, and judges those.

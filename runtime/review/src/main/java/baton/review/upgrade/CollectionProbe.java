@@ -50,6 +50,19 @@ final class CollectionProbe {
     static final Findings NONE = new Findings(Set.of(), List.of(), List.of());
   }
 
+  /** The keys of a sorted map or of a heap, as they lay at some moment. */
+  record Layout(List<?> keys, Comparator<?> order, boolean isHeap) {
+    /** Null for any other collection. */
+    static Layout of(Object collection) {
+      return switch (collection) {
+        case TreeMap<?, ?> map -> new Layout(OwnKeys.of(map).keys(), OwnKeys.orderOf(map), false);
+        case PriorityQueue<?> queue ->
+            new Layout(OwnKeys.heapOf(queue), OwnKeys.orderOf(queue), true);
+        default -> null;
+      };
+    }
+  }
+
   static final MethodTest HAS_DEFAULT_EQUALS =
       new MethodTest("equals", MethodTest::isDefault, Object.class);
 
@@ -71,6 +84,8 @@ final class CollectionProbe {
       case HashMap<?, ?> map -> probe.checkFinds(OwnKeys.of(map));
       case TreeMap<?, ?> map -> probe.checkTree(map);
       case PriorityQueue<?> queue -> probe.checkHeap(OwnKeys.heapOf(queue), OwnKeys.orderOf(queue));
+      case Layout heap when heap.isHeap() -> probe.checkHeap(heap.keys(), heap.order());
+      case Layout sorted -> probe.checkRising(sorted.keys(), sorted.order());
       default -> {
         // The other stand-ins do not compare, or are views of a collection that is probed itself.
         if (isOwn(collection)) {
@@ -158,9 +173,13 @@ final class CollectionProbe {
                 collection instanceof SortedSet<?> set
                     ? set.comparator()
                     : ((SortedMap<?, ?>) collection).comparator()))) {
-      checkSorted(keys, order.getFirst());
-      require(Fault.KEY_LOST, 1, keys.size(), i -> compare(order.getFirst(), keys, i - 1, i) != 0);
+      checkRising(keys, order.getFirst());
     }
+  }
+
+  private void checkRising(List<?> keys, Comparator<?> order) {
+    checkSorted(keys, order);
+    require(Fault.KEY_LOST, 1, keys.size(), i -> compare(order, keys, i - 1, i) != 0);
   }
 
   private void checkDistinct(List<Object> keys) {

@@ -8,7 +8,9 @@ import baton.abi.run.Sandbox;
 import baton.review.upgrade.CodeGraph.Ref;
 import baton.review.upgrade.CollectionProbe.Fault;
 import baton.review.upgrade.CollectionProbe.Findings;
+import baton.review.upgrade.CollectionProbe.Layout;
 import baton.review.upgrade.OrderProbe.Values;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,8 +53,11 @@ public final class KeyCheck {
    */
   public Optional<String> obstacleIn(String typeName, String key, byte[] state) {
     Map<String, Object> collections;
+    Map<String, Object> storedLayouts = new HashMap<>();
     try {
-      collections = next.collectionsIn(typeName, key, state);
+      collections =
+          next.collectionsIn(
+              typeName, key, state, (place, each) -> storedLayouts.put(place, Layout.of(each)));
     } catch (RuntimeException | Abort unreadable) {
       if (wasReadable(typeName, key, state)) {
         throw unreadable;
@@ -62,6 +67,10 @@ public final class KeyCheck {
     Map<String, Object> oldCollections = null;
     for (Map.Entry<String, Object> each : collections.entrySet()) {
       Findings now = CollectionProbe.run(next, each.getValue(), state.length);
+      // A migration may have searched it, and then have emptied or refilled it.
+      if (now.equals(Findings.NONE) && storedLayouts.get(each.getKey()) instanceof Layout stored) {
+        now = CollectionProbe.run(next, stored, state.length);
+      }
       if (now.equals(Findings.NONE)) {
         continue;
       }

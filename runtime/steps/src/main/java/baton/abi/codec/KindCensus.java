@@ -10,6 +10,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * Notes which classes, constants and collections one stored form holds outside its dropped fields,
@@ -33,6 +34,7 @@ public final class KindCensus {
   private final Map<String, Object> values = new LinkedHashMap<>();
   private final Map<String, Object> liveValues = new LinkedHashMap<>();
   private boolean notesValues;
+  private BiConsumer<String, Object> unmigrated = (_, _) -> {};
 
   private boolean sharesDroppedObject;
   boolean isInDroppedField;
@@ -42,6 +44,18 @@ public final class KindCensus {
     KindCensus census = new KindCensus();
     census.notesValues = true;
     return census;
+  }
+
+  /** One that shows each collection, with its place, before a migration can change it. */
+  public static KindCensus showingUnmigrated(BiConsumer<String, Object> viewer) {
+    KindCensus census = new KindCensus();
+    census.unmigrated = viewer;
+    return census;
+  }
+
+  /** Call it once the stored form has been read. */
+  public void beforeMigrations() {
+    collections.forEach(unmigrated);
   }
 
   /** If a remaining field shares an object with a dropped one, any kind may be inside that. */

@@ -88,6 +88,9 @@ final class Migrator {
     reader.countIn(census);
     // No object is marked as part of a state, since the result is measured as a whole.
     OldObjects found = reader.readOldState(cell.entity, state, execution.journal.epoch());
+    if (census != null) {
+      census.beforeMigrations();
+    }
     Limits limits = limitsFor(found.sizeBytes());
     execution.meter.begin(limits);
     execution.meter.limitDepth(program.depthLimit());

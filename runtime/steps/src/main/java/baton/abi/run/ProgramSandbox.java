@@ -8,6 +8,7 @@ import baton.abi.values.Context;
 import baton.steps.Limits;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -41,8 +42,9 @@ final class ProgramSandbox implements Sandbox {
   }
 
   @Override
-  public Map<String, Object> collectionsIn(String typeName, String key, byte[] state) {
-    KindCensus census = new KindCensus();
+  public Map<String, Object> collectionsIn(
+      String typeName, String key, byte[] state, BiConsumer<String, Object> viewer) {
+    KindCensus census = KindCensus.showingUnmigrated(viewer);
     return decode(typeName, key, state, census, entity -> census.liveCollections(codecs(), entity));
   }
 

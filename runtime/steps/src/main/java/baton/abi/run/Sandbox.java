@@ -3,6 +3,7 @@ package baton.abi.run;
 import baton.abi.codec.CodecTable;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /** One version's code, run outside any request. */
@@ -13,7 +14,13 @@ public interface Sandbox {
    * Decodes an entity, and gives the collections in its remaining fields. Each has a name for its
    * place in the stored form, which is the same in every version.
    */
-  Map<String, Object> collectionsIn(String typeName, String key, byte[] state);
+  default Map<String, Object> collectionsIn(String typeName, String key, byte[] state) {
+    return collectionsIn(typeName, key, state, (_, _) -> {});
+  }
+
+  /** Likewise. If the entity is migrated, the viewer first sees each collection as it is stored. */
+  Map<String, Object> collectionsIn(
+      String typeName, String key, byte[] state, BiConsumer<String, Object> viewer);
 
   /** The same, but it gives the comparators and the objects of the application's classes. */
   Map<String, Object> valuesIn(String typeName, String key, byte[] state);

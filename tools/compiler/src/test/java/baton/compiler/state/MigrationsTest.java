@@ -573,6 +573,30 @@ class MigrationsTest {
     assertThat(refusalOf(source)).contains("no longer in order");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "TreeSet | small = sizes.contains(Size.S); sizes.clear();",
+        "TreeSet | small = sizes.contains(Size.S); var all = List.copyOf(sizes); sizes.clear(); sizes.addAll(all);",
+        "PriorityQueue | while (!sizes.isEmpty()) small = sizes.poll() == Size.S;"
+      })
+  void soIsOneThatIsThenEmptiedOrRefilled(String kind, String body) {
+    String source =
+        """
+        «¦@Migration(2)» enum Size { «S, M, L¦L, M, S» }
+        class Account extends Entity {
+          KIND<Size> sizes = new KIND<>(List.of(Size.values()));
+          «¦boolean small;»
+          Account(String key) { super(key); }
+          «¦@Migration(2) void migrate() { BODY }»
+          String show() { return ""; }
+        }
+        """;
+    assertThat(refusalOf(source.replace("KIND", kind).replace("BODY", body)))
+        .contains("no longer in order");
+  }
+
   /** The merge misses its key and adds it again, and the copy then keeps only one of the two. */
   @Test
   void soIsAChangeToOneThatIsThenCopied() {
