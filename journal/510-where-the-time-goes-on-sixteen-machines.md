@@ -87,10 +87,42 @@ bin/baton bench --urls ... --bulk 100 --opening --idle 150 --scale 1 --rate 2130
 4. **That resting worker took itself for quiet, and rehearsed.** It asked every busy member to scan its store, which took 0.2 cores on each.
 5. **Refused calls starved in the backlog.** One buyer was overtaken by 13 s.
 
-The last three were then mended, and none of them had shown on one host.
+The last three were then worked on, and none of them had shown on one host.
 
 ## The last questions
 
 1. Do the mends of those three faults hold, through two minutes at the full rate?
 2. What do the same machines give without `commitByMajority`, which is the default, and with 0.3.1?
 3. If the hot event's worker dies in the opening's fifth second, how long is the longest wait?
+
+## The answers, at 61a31da4
+
+These are single runs on a third set of machines, which lost 1 to 37% of their time. Every audit passed. The first has [its tables](results/speed/machine-time-61a31da4.md). Those of the other three were too large to fetch, and were lost with the machines.
+
+```sh
+bin/baton bench --urls ... --bulk 100 --opening --scale 1 --rate 213000,213000,600000,100 --seconds 60,60,12,5
+bin/baton bench --urls ... --bulk 100 --scale 0.1 --warmup 35 --in-flight 200000 --rate 213000,500000,100 --seconds 25,12,4
+bin/baton bench --urls ... --bulk 100 --opening --scale 0.1 --rate 213000 --seconds 25 --fault outside@4
+```
+
+| | at 213,000: sold; hot p50 and p99 in ms | overloaded: sold | alone: hot and cold p50 |
+| --- | --- | --- | --- |
+| scale 1, with spools: the opening, 120 s after the start | keeps up from second 3; the minute's p99 is 2,023, and 1,106 at worst from the tenth second | | |
+| its next minute | 200,882; 105 and 266, with no retry | 299,661 | 17 and 24 |
+| scale 0.1, the defaults | 200,870; 87 and 287 | 322,186 | 19 and 29 |
+| scale 0.1, 0.3.1 | 206,298; 94 and 889 | 312,793 | 23 and 31 |
+
+1. **The mends held.** One worker rested from the opening's seventh second to the end, did not rehearse, and the second minute had no collapse. Changing to that rest cost about a second of sales.
+2. **At scale 1 the rehearsal does not end within the two minutes.** The loading took 59 s of them, and no worker was warm at the step. The first second sold 32,000. At scale 0.1 it sold 178,000, and the third second's p99 was 92 ms.
+3. **A leader that steadily loses time sets every commit.** It lost 24%, and sent 51 MB/s through its tunnel. A commit took 43 ms, against 11 on the machines before, though the log nodes were quiet. It never rested.
+4. **The peak is what it was.** The hot host still bounds it, with its calls waiting 135 ms there.
+5. **The run with a kill does not answer its question.** The script ran on every worker, and killed each one that came to host the hot event, about five in 25 s by the memory that was left.
+   After the first kill the p99 of the next seconds' arrivals was 1,122, 1,188, 819 and 586 ms. After the second the cluster never caught up, and the later kills left no time to.
+
+## What stands in the way
+
+| target on sixteen machines | best so far | the obstacle, and its measurement |
+| --- | --- | --- |
+| a p99 of 100 ms at 200,000 | 66 to 354 in each second; 266 over a minute | Waiting: usual workers are half idle. Travel takes 19 ms and positions 10 to 14, where the round trips need 2 each, since turns are paced for dear packets. Stolen time at the leader or the hot host adds the rest. |
+| a peak of 600,000 | 322,000 | The hot host's machine: 8 µs on its host's thread, 7 on its encoder and 5 on its engine for each hot sale, and the tunnel beside them, on four cores. |
+| the opening's p99 of 500 ms | 465 after 150 s; 2,023 after 120 | The rehearsal needs 46 to 75 quiet seconds. |
