@@ -102,6 +102,13 @@ A minute after the start, that compiler took 44% of a log node's samples. Append
 
 A spool is asked for one acknowledgment instead of all, since the broker's list of delayed requests took 4 to 7% of the samples. That was not timed.
 
+## What an independent reading found
+
+Both keep the setting off.
+
+1. **A takeover can wait far longer than this page said.** A log node that Kafka fences for a moment gets a new epoch, but keeps its connections, and appends check no epoch. So the leader may list the old one for the rest of its generation. If it then dies together with another log node, the next leader waits for that node.
+2. **Replacing disks in turn can lose commits.** After all workers crash, nobody copies the spools, and a replaced node calls itself caught up without its spool. So the manual's one-at-a-time replacement takes both copies. A worker that kept its disk refuses that log. This is not mended. A node should be ready only once no spool is listed under its old epoch.
+
 ## What gets worse
 
 - **A takeover takes longer:** 20 to 35 ms on shared cores, for a new connection, a seal and a read, and more when they are starved. Each worker could keep its connections ready. A planned change pays nothing, since its last snapshot closes the spools.
