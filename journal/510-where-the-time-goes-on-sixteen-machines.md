@@ -124,5 +124,5 @@ bin/baton bench --urls ... --bulk 100 --opening --scale 0.1 --rate 213000 --seco
 | target on sixteen machines | best so far | the obstacle, and its measurement |
 | --- | --- | --- |
 | a p99 of 100 ms at 200,000 | 66 to 354 in each second; 266 over a minute | Waiting: usual workers are half idle. Travel takes 19 ms and positions 10 to 14, where the round trips need 2 each, since turns are paced for dear packets. Stolen time at the leader or the hot host adds the rest. |
-| a peak of 600,000 | 322,000 | The hot host's machine: 8 µs on its host's thread, 7 on its encoder and 5 on its engine for each hot sale, and the tunnel beside them, on four cores. |
+| a peak of 600,000 | 322,000 | The hot host's machine: 8 µs on its host's thread, 5 to 7 on its encoder and 5 on its engine for each hot sale, and the tunnel beside them, on four cores. |
 | the opening's p99 of 500 ms | 465 after 150 s; 2,023 after 120 | The rehearsal needs 46 to 75 quiet seconds. |

@@ -157,7 +157,7 @@ public final class Rehearsal {
     if (stores.isEmpty()) {
       return false;
     }
-    Script script = writeScript(program.forScratchState(), stores.get(), pace);
+    LoadScript script = writeScript(program.forScratchState(), stores.get(), pace);
     LOG.debug("The script has {}", script.countsByWorkflow());
     if (script.calls().isEmpty()) {
       return pace.mayGoOn(); // It was disturbed, or no call fits a rehearsal's limits.
@@ -195,7 +195,7 @@ public final class Rehearsal {
     return false;
   }
 
-  private Script writeScript(Program program, StateSampler.View stores, Pace pace) {
+  private LoadScript writeScript(Program program, StateSampler.View stores, Pace pace) {
     long startNanos = System.nanoTime();
     PeerQuery.Answers<StateSampler.Keys> keys;
     do {

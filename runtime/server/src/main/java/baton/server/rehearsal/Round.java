@@ -30,7 +30,7 @@ final class Round {
   }
 
   /** Returns how many calls were answered. No thread or file of it is left by then. */
-  long play(Program program, Script script, boolean hasFailover)
+  long play(Program program, LoadScript script, boolean hasFailover)
       throws IOException, InterruptedException {
     try (ScriptPlayer player = new ScriptPlayer(cluster)) {
       cluster.start(program.forScratchState(), script.state());

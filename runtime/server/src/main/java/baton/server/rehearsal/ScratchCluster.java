@@ -81,7 +81,7 @@ final class ScratchCluster {
   private final RehearsalSettings settings;
   private final Path folder;
   private final String token = UUID.randomUUID().toString();
-  private final MemoryLog log = new MemoryLog();
+  private final ScratchLog log = new ScratchLog();
   private final List<Member> members = new CopyOnWriteArrayList<>();
 
   ScratchCluster(RehearsalSettings settings) {

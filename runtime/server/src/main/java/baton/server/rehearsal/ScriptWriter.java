@@ -67,7 +67,7 @@ final class ScriptWriter {
   }
 
   /** The operator's samples, recent calls and generated ones have shares of 8, 2 and 1. */
-  Script write(SampleRequests samples, List<byte[]> recentCalls) {
+  LoadScript write(SampleRequests samples, List<byte[]> recentCalls) {
     BooleanSupplier mayLoad = beginStage();
     samples.loads().stream().takeWhile(_ -> mayLoad.getAsBoolean()).forEach(search::load);
     pools.closeKnownTypes();
@@ -84,7 +84,7 @@ final class ScriptWriter {
     if (!patterns.isEmpty()) {
       addCalls(patterns);
     }
-    return new Script(state.initialState(), calls);
+    return new LoadScript(state.initialState(), calls);
   }
 
   private static double meanWeightOf(List<Found> patterns) {

@@ -34,7 +34,7 @@ class ScriptWriterTest {
 
   @Test
   void keysThatAreDeclaredAsStringsAreFound() {
-    Script script = scriptFor("kestrel", KESTRELS_STATE);
+    LoadScript script = scriptFor("kestrel", KESTRELS_STATE);
 
     assertThat(script.calls()).hasSize(CALL_COUNT);
     assertThat(script.countsByWorkflow().get("Checkout.checkout"))
@@ -43,7 +43,7 @@ class ScriptWriterTest {
 
   @Test
   void soAreKeysThatAWorkflowPutsTogether() {
-    Script script =
+    LoadScript script =
         scriptFor(
             "tpcc",
             """
@@ -59,7 +59,7 @@ class ScriptWriterTest {
 
   @Test
   void anApplicationWithNoEntitiesGetsSomeFromItsOwnWorkflows() {
-    Script script = scriptFor("transfers", "");
+    LoadScript script = scriptFor("transfers", "");
 
     assertThat(script.state()).isNotEmpty();
     assertThat(script.countsByWorkflow().get("Bank.transfer")).isGreaterThan(MORE_THAN_THE_ABORTS);
@@ -87,14 +87,14 @@ class ScriptWriterTest {
     return arguments.stream().collect(groupingBy(json -> json.split(",", -1)[index], counting()));
   }
 
-  private static Script scriptFor(String example, String samples) {
+  private static LoadScript scriptFor(String example, String samples) {
     Path sources = Path.of(System.getProperty("baton.home"), "examples", example, "src/main/java");
     Program program = Testkit.compile(ApplicationReader.read(sources));
     Program scratch = program.forScratchState();
     ScratchState empty = new ScratchState(scratch, _ -> Optional.empty());
     var effort = new ScriptWriter.Effort(CALL_COUNT, Duration.ofHours(1));
 
-    Script script =
+    LoadScript script =
         new ScriptWriter(
                 scratch, empty, List.of(), effort, new Random(1), new Pace(() -> true, () -> 0))
             .write(SampleRequests.parse(samples), List.of());

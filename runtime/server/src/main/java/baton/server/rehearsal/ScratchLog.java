@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The log of a scratch cluster. It trims nothing, and refuses appends once it is full. */
-final class MemoryLog implements PurgeableLog {
+final class ScratchLog implements PurgeableLog {
   private static final long MAX_BYTES = 96 << 20;
 
   /** About a real one's, so that batches and answers queue as they will. */

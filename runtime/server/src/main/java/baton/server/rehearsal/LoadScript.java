@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** What each round of a rehearsal runs, and the entities that its cluster begins with. */
-record Script(List<Chunk> state, List<ScriptedCall> calls) {
+record LoadScript(List<Chunk> state, List<ScriptedCall> calls) {
   Map<String, Long> countsByWorkflow() {
     return calls.stream().collect(groupingBy(ScriptedCall::workflow, TreeMap::new, counting()));
   }
