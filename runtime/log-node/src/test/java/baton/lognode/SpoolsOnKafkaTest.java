@@ -19,7 +19,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -83,6 +85,37 @@ class SpoolsOnKafkaTest {
     assertThat(read(0).records()).containsOnly("outlasts a blackout");
     assertThat(read(0).epoch()).isNotEqualTo(otherEpoch);
     assertThat(read(1).epoch()).isNotIn(epoch, onOldDisk.epoch());
+  }
+
+  @Test
+  void aTrimShowsThatKafkaHasFencedTheNodeForAMoment() throws Exception {
+    Spool before = append(1, "kept");
+    long epoch = before.epoch();
+
+    nodes.signal(1, "STOP");
+    while (isListed(1)) {
+      Thread.sleep(100);
+    }
+    nodes.signal(1, "CONT");
+    while (read(1).epoch() == epoch) {
+      Thread.sleep(100);
+    }
+
+    assertThatThrownBy(() -> before.trim(0)).isInstanceOf(LogUnavailable.class);
+  }
+
+  /** Kafka lists only the brokers that it has not fenced. */
+  private boolean isListed(int node) throws InterruptedException {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", nodes.address(0).toString()))) {
+      return admin
+          .describeCluster(new DescribeClusterOptions().timeoutMs(1_000))
+          .nodes()
+          .get()
+          .stream()
+          .anyMatch(each -> each.id() == node);
+    } catch (ExecutionException notYet) {
+      return true;
+    }
   }
 
   @Test

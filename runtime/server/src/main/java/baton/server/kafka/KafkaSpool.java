@@ -123,6 +123,8 @@ final class KafkaSpool implements Spool {
     var _ =
         call(
             () -> {
+              // Neither this request nor an append names an epoch, and this question does.
+              var _ = find(ListOffsetsRequest.LATEST_TIMESTAMP);
               var before =
                   new DeleteRecordsPartition()
                       .setPartitionIndex(partition.partition())
