@@ -76,6 +76,7 @@ public final class LogNode {
   private final RaftFilter filter;
   private final Pledges pledges;
   private final Admission admission;
+  private final LostSpools lostSpools;
   private final DiskProbe disk = new DiskProbe();
   private final SelfFencer fencer = new SelfFencer(disk, this::healthOfPeers);
   private volatile Optional<RunningKafka> started = Optional.empty();
@@ -95,6 +96,7 @@ public final class LogNode {
     controllerLog = new ControllerLogReader(folder);
     filter = new RaftFilter(peers::controller);
     pledges = new Pledges(peers, filter, () -> started.flatMap(RunningKafka::position));
+    lostSpools = new LostSpools(settings.self());
     admission = new Admission(settings, folder, peers, pledges);
   }
 
@@ -232,7 +234,10 @@ public final class LogNode {
     if (!kafka.hasVote() || !kafka.hearsController()) {
       return Optional.of("no controller");
     }
-    return kafka.isInSyncEverywhere() ? Optional.empty() : Optional.of("catching up");
+    if (!kafka.isInSyncEverywhere()) {
+      return Optional.of("catching up");
+    }
+    return lostSpools.areListed(kafka) ? Optional.of("awaiting a worker") : Optional.empty();
   }
 
   private void prepareToStop() {

@@ -5,6 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.OpenSpools;
+import baton.engine.cluster.membership.Founding;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.Streams;
@@ -116,6 +120,38 @@ class SpoolsOnKafkaTest {
     } catch (ExecutionException notYet) {
       return true;
     }
+  }
+
+  @Test
+  void aReplacedNodeIsNotReadyWhileTheControlStreamListsItsSpool() throws Exception {
+    var _ = patiently(() -> Founding.attempt(log, new byte[1], 1));
+    append(2, "uncopied").close();
+    record(new OpenSpools(1, 0, List.of(new OpenSpools.Opened(2, read(2).epoch(), 1))));
+    nodes.awaitInSync(0, 1, 2);
+
+    nodes.kill(2);
+    nodes.wipeDisk(2);
+    nodes.start(2);
+    for (String answer; !(answer = nodes.readiness(2)).equals("503 awaiting a worker"); ) {
+      assertThat(answer).isNotEqualTo("200 ready");
+      Thread.sleep(100);
+    }
+    record(OpenSpools.NONE);
+
+    nodes.awaitReady(0, 1, 2);
+  }
+
+  /** As the leader would. */
+  private void record(OpenSpools entry) throws InterruptedException {
+    var _ =
+        patiently(
+            () -> {
+              log.confirmEnd(Streams.CONTROL);
+              ControlLogState state = ControlLogState.read(log);
+              return new ControlRecord.LeaderAppend(
+                      state.generation(), state.lastCommitted(), List.of(entry))
+                  .appendTo(log);
+            });
   }
 
   @Test

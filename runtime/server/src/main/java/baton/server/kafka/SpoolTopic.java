@@ -42,7 +42,7 @@ public final class SpoolTopic {
     return name.matches(PREFIX + "[\\w-]{22}(-\\d+)?");
   }
 
-  static String nameFor(String topicId) {
+  public static String nameFor(String topicId) {
     return PREFIX + topicId;
   }
 
