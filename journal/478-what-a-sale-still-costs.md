@@ -47,3 +47,11 @@ So cheaper codecs cannot halve a sale. That takes fewer turns and packets for ea
 A request still allocates about 19 kB there, in no large piece.
 
 These were not tried: encoding a forwarded request without its message object, sharing the strings of keys between messages, and conditional card marks.
+
+## The hot host, later on
+
+With the rest of this version, the hot host's thread bounded the peak of ten workers, at about 10 µs a hot sale. In one process, where other threads always encode, it took 5.0, against 6.0 for 0.3.1.
+Those were two runs at once of `actors --profile checkout --shards 10 --hosts 10`, on crowded cores. All actors together took 24 µs and 41.
+
+So the difference may be the encoding, which a busy host does itself whenever less than 32 KiB has come for it. Shorter turns make that more common. [A patch](prototypes/relieve-busy-hosts.patch) always hands it over.
+**It is not in the product, since it was never timed at that peak.** In one pair of runs of two workers, it took hosts from 8.9 to 8.0 µs, but encoders from 3.8 to 6.3, and its p99 was worse. Another run with it fell behind, as other load arrived on the machine.
