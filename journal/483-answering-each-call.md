@@ -34,9 +34,21 @@ These are single runs on a host of 32 cores with ten workers, which other tenant
 | an eighth of the age (13a7e91e) | 58, 100 | 7.0 | 10.0 | 6.8 |
 | an eighth, rising to a half at 200 ms (af130b7f) | not comparable | | 9.9 and 10.0, against 6.3 for 0.3.1 | |
 
-The third row gained nothing, probably since cold replies come while a post is young, and only the hot ones late. The share still grows with the age, but now from a quarter at 50 ms to a half at 100, and the pause is 100 ms at most. Long waits are the sign that processors are short, and an idle cluster can afford its writes.
+The third row gained nothing. The share still grows with the age, but now from a quarter at 50 ms to a half at 100, and the pause is 100 ms at most. Long waits are the sign that processors are short, and an idle cluster can afford its writes.
 On two overloaded workers, one run of each then gave 3.0 µs of HTTP a sale with lines and 2.7 without, and 3.5 and 3.0 in the driver.
 The pause also comes before the first part, which used to carry one or two replies.
+
+**That did not help on the host either.** With 8 to 10% of its time stolen, and one run of each at 450,000 with `--in-flight 100000` (0183f032):
+
+| | sold a second | HTTP, µs a sale | the driver, µs |
+| --- | --- | --- | --- |
+| 0.3.1 | 260,000 | | |
+| lines | 238,000 | 10.2 | 6.2 |
+| `--whole-posts` | 276,000 | 6.0 | 4.5 |
+
+Three rules for the pause all gave 10 µs, and a run on eight workers without `--in-flight` gave 7.8. So our guess that the number of parts was to blame was probably wrong.
+We now suspect the driver. Lines free its full window a few places at a time, and after 2 ms it sent those few as a batch. It now waits until such a batch is full. **That change has not been timed,** and the batches' sizes were never counted.
+If it is the cause, the pause can go back to an eighth of the age, which is better for the median.
 
 Streaming lowers the median, and cannot lower the p99: the slowest of 100 calls is about the p99 itself.
 
