@@ -104,10 +104,11 @@ A spool is asked for one acknowledgment instead of all, since the broker's list 
 
 ## What an independent reading found
 
-Both keep the setting off.
+They keep the setting off.
 
 1. **A takeover can wait far longer than this page said.** A log node that Kafka fences for a moment gets a new epoch, but keeps its connections, and appends check no epoch. So the leader may list the old one for the rest of its generation. If it then dies together with another log node, the next leader waits for that node. Each trim now checks the epoch, so the leader opens that spool anew within about two seconds. The simulated spool does not.
 2. **Replacing disks in turn can lose commits.** After all workers crash, nobody copies the spools, and a replaced node calls itself caught up without its spool. So the manual's one-at-a-time replacement takes both copies. A worker that kept its disk refuses that log. A node whose spool ends before the listed offset is now not ready until a leader has taken it off the list (`LostSpools`), and `baton status` already fails with no worker. Nothing stops an operator who heeds neither, and a disk that has lost only the uncopied end of its spool still counts as ready.
+3. **No spool could be opened or sealed while any log node was down,** once Kafka had fenced it. The answer about the topic then has an error for that node's spool, and `KafkaSpool` took any error for its own. So a leader that died meanwhile had no successor until the node was back. The simulator does not run that class, and my fault runs brought each node back within seconds. It is mended.
 
 ## What gets worse
 

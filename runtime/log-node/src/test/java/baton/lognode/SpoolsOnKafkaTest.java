@@ -155,6 +155,21 @@ class SpoolsOnKafkaTest {
   }
 
   @Test
+  void theOtherSpoolsTakeNewConnectionsWhileANodeIsDown() throws Exception {
+    append(0, "before").close();
+
+    nodes.kill(2);
+    while (isListed(2)) {
+      Thread.sleep(100);
+    }
+
+    append(0, "after").close();
+    append(1, "after").close();
+    assertThat(read(0).records()).containsOnly("before", "after");
+    assertThatThrownBy(() -> log.spool(2).epoch()).isInstanceOf(LogUnavailable.class);
+  }
+
+  @Test
   void aNodeGoesOnWithASpoolThatIsDamagedOrLost() throws Exception {
     for (String record : List.of("first", "damaged", "last")) {
       append(2, record).close();

@@ -69,6 +69,12 @@ class CommitByMajorityTest {
     assertThat(Commands.run("cluster", "start", "worker-0", "--dir", cluster()).status()).isZero();
     add();
     assertThat(backUp().status()).as("the log has gone on from that backup").isZero();
+
+    // Kafka fences the dead node long before the next leader seals the other two spools.
+    signal("KILL", "log-2");
+    signal("KILL", "worker-0");
+    assertThat(Commands.run("cluster", "start", "worker-0", "--dir", cluster()).status()).isZero();
+    add();
   }
 
   @AfterEach

@@ -258,7 +258,10 @@ final class KafkaSpool implements Spool {
     return entries.stream().map(Log.Entry::bytes).toList();
   }
 
-  /** Returns only an answer without errors. */
+  /**
+   * Returns only an answer without errors. Metadata is the exception, since it has an error for the
+   * spool of each other node that is down.
+   */
   private AbstractResponse exchange(AbstractRequest.Builder<?> request) {
     long deadlineMillis = MonotonicTime.INSTANCE.hiResClockMs() + TIMEOUT_MILLIS;
     while (!client.isReady(broker, now())) {
@@ -274,7 +277,8 @@ final class KafkaSpool implements Spool {
     AbstractResponse answer = responses.getFirst().responseBody();
     if (answer == null) {
       throw unavailable("does not answer");
-    } else if (answer.errorCounts().keySet().stream().anyMatch(error -> error != Errors.NONE)) {
+    } else if (!(answer instanceof MetadataResponse)
+        && answer.errorCounts().keySet().stream().anyMatch(error -> error != Errors.NONE)) {
       throw unavailable("answers " + answer.errorCounts().keySet());
     }
     return answer;
