@@ -8,6 +8,7 @@ hardware and the command. Runs that failed or were overtaken are kept, since the
 | [speed](speed) | 0.3.0 on one host. 0.2.0 and the steps towards it: one host, 12 and 128 machines, 1,000 workers, zones and faults | [performance](../../docs/performance.md), [the journal](../../journal/92-a-quicker-hot-path.md) |
 | [fixes-0.3.1.md](fixes-0.3.1.md), [later-fixes-0.3.1.md](later-fixes-0.3.1.md), [rare-bugs-0.3.1.md](rare-bugs-0.3.1.md), [release-0.3.1.md](release-0.3.1.md) | the scripts, independent tests and checks of the fixes of 0.3.1 | [the journal](../bugs/README.md) |
 | [reading-before-0.4.0.md](reading-before-0.4.0.md) | an independent reading of the tests, rules and limits that 0.4.0 changed | [the journal](../437-limits-are-not-bugs.md) |
+| [reading-of-spools.md](reading-of-spools.md) | an independent reading that tried to break `commitByMajority` | [the journal](../489-committing-at-a-majority.md) |
 | [test-of-client-values.md](test-of-client-values.md) | the independent test of the Java client's values in 0.4.0 | [the journal](../430-one-walker-for-values.md) |
 | [check-before-0.4.0.md](check-before-0.4.0.md), [check-0.4.0](check-0.4.0) | each run of the recording check before 0.4.0, its patch, and the new promises | [the journal](../460-checking-migrations-and-the-upgrade.md) |
 | [cost-of-0.2.1.txt](cost-of-0.2.1.txt) | the main job, `onsale` and restarts, before and after the fixes of 0.2.1 | [the summary](cost-of-0.2.1.md) |
