@@ -1,6 +1,6 @@
 # What 0.4.0 promises
 
-This goes on from the recording check's list of 350 promises, which is frozen at 0.3.0. It was written from the manual and the changelog of 035bbf24 alone, by a model that wrote none of the code.
+This goes on from the recording check's list of 350 promises, which is frozen at 0.3.0. It was written from the manual and the changelog of 035bbf24 alone, by a model that wrote none of the code. Another added P396 to P414 from the manual of cf36bd24, and brought P358, P367, P369 and P379 up to it.
 It says what is written, and not what the code does. A name with a judge in [the check](../../460-checking-migrations-and-the-upgrade.md) is marked *judged*.
 
 ## Deploys
@@ -19,7 +19,7 @@ It says what is written, and not what the code does. A name with a judge in [the
 | --- | --- | --- | --- |
 | P356 | migrate-serial | From the switch on, each request sees every stored object as migrated exactly once, in entities, indexes, runs and pending effects. No fault changes that. *Judged.* | deploys.md |
 | P357 | migrate-shown | The feed and exports show an object as migrated, whether or not it has been stored anew. *Judged.* | deploys.md |
-| P358 | migrate-parts | Parameters are old fields, by name. Initialisers and `this(...)` run, then kept fields get their stored values, and then the body runs. What is passed to `this(...)` stands, or the deploy is refused. An object's parts are migrated before it, but for cycles. | deploys.md |
+| P358 | migrate-parts | Parameters are old fields, by name, and each must be used. A void method changes the stored object, whose new fields have their simple initialisers' values. A constructor makes it anew, and takes each field that stays. An object's parts are migrated before it, and a use of one that still awaits its own is refused. | deploys.md |
 | P359 | migrate-loses-nothing | An old field that neither stays nor is a parameter needs `--drop`. An effect's body stays as it was sent. | deploys.md |
 | P360 | migrate-trial | The deploy tries the migration on every stored object, and at the switch on what was written meanwhile. It is refused if one throws, passes a limit, or uses another entity, an effect, a timer or `Request`. | deploys.md |
 | P361 | migrate-versions | A deploy takes a class one version on, and each stored subclass needs its own migration. | deploys.md |
@@ -33,9 +33,9 @@ It says what is written, and not what the code does. A name with a judge in [the
 | | name | promise | source |
 | --- | --- | --- | --- |
 | P366 | run-kept | A waiting run goes on in the code of `run()` that it began with, so any edit to that code deploys. All else that it calls is the new code. *Judged.* | runs.md |
-| P367 | run-links | A deploy is refused if kept code could still reach a member whose signature has changed. It drops each version in which no run waits. | runs.md |
+| P367 | run-links | A deploy is refused if kept code could still reach a member whose signature has changed, or a field that a migration computes with. It drops each version in which no run waits. | runs.md |
 | P368 | run-moved | A run's migration moves the runs of earlier code that are at `from`, or get there later, before their next use. The deadline and the awaited answer go along. *Judged.* | runs.md |
-| P369 | run-move-rules | Its parameters are all the old variables. It is tried on the stored runs first, and no run may need two. | runs.md |
+| P369 | run-move-rules | Its parameters are all the old variables, and its number is one that the class has not passed. It is tried on the stored runs first, it may cancel the run, and no run may need two. | runs.md |
 | P370 | run-least-keep | A `Deletable` run stays for `keepFor()` after its end, and for at least a minute. *Judged.* | runs.md |
 | P371 | run-versions | `baton runs` counts waiting runs by wait and by version, and lists their keys in pages. | runs.md |
 | P372 | run-renamed-before | The runs that `@RenamedWait` renamed under 0.3.1 go on. | CHANGELOG.md |
@@ -60,7 +60,7 @@ It says what is written, and not what the code does. A name with a judge in [the
 
 | | name | promise | source |
 | --- | --- | --- | --- |
-| P379 | admin-secret | At a worker with no token, every `POST` under `/v1/admin/` needs the secret that it writes at each start. A read needs that secret, or the worker's own user or root. Commands find the secret by themselves. | security.md |
+| P379 | admin-secret | At a worker with no token, everything under `/v1/admin/` needs the secret that it writes at each start. Commands find it by themselves, and send a proof that is good only at the address which they call. | security.md |
 | P380 | token-length | A token of under 32 characters is refused. | security.md |
 | P381 | loopback-users | Without certificates or `--open`, each end of a connection between nodes belongs to the other's user or root. | security.md |
 | P382 | host-names | A request with no token must name the worker by an address or a name that it was given. With `--open`, a name that the public DNS cannot have also passes. | security.md |
@@ -88,6 +88,50 @@ It says what is written, and not what the code does. A name with a judge in [the
 | P394 | f-names | If a name server fails or hangs, a node goes on with its last addresses for up to a day. Effects, spans and commands reach a name at any of its addresses. | guarantees.md, CHANGELOG.md |
 | P395 | f-output | A node whose output nobody reads goes on. It keeps the last 4 MB, and says how many lines it dropped. | guarantees.md |
 
+## Batches and floods
+
+| | name | promise | source |
+| --- | --- | --- | --- |
+| P396 | batch-lines | With `Accept: application/x-ndjson`, an entry has one line at most, with its own reply. A line is as final as any reply, and an entry without one may be sent again. *Judged,* with `--streamed`. | http.md |
+| P397 | batch-line-prompt | A line waits 100 ms at most for others, and the last waits for nothing. | http.md |
+| P398 | flood-refused | A worker refuses a request as it arrives, when a newcomer would wait 0.5 s longer than its oldest queued call has, or over 2.5 s. A burst or a failover is only a delay, and under 32 queued requests none is refused for its wait. | running.md |
+| P399 | flood-oldest | A worker that admits a caller would admit every earlier one that sends `Baton-Waited`. A caller is overtaken by at most its client's pause and its call's time in the cluster. | running.md |
+| P400 | flood-handed-back | A queued call is handed back if it has had no turn for 8 s, and dropped a second after its client has closed. | running.md |
+
+## Slow workers
+
+| | name | promise | source |
+| --- | --- | --- | --- |
+| P401 | rest-found | A worker that is far slower than the median one rests, with nothing replayed: after about 1 s for pauses, 3 s for its network, 4 s for its thread, and 10 s for its disk. It answers calls and `/readyz` with a 503. | guarantees.md |
+| P402 | rest-bounded | Being busy, or trouble that most workers share, makes nobody rest. At most half of the workers rest. *Judged* where there is no fault, as P68. | guarantees.md |
+| P403 | rest-ends | It gets its share back once it has been well for 5 s, after at least 20 s, and four times as long at each repeat within five minutes, up to 15 minutes. | guarantees.md |
+| P404 | rest-or-dismissal | It is dismissed instead in a cluster of over 24 workers, before version 17, or if the change takes over 5 s. | guarantees.md |
+| P405 | f-collection | A worker that has announced a collection of its whole heap may be silent for 2 s. | guarantees.md |
+| P406 | leave-ends-waits | A worker that is leaving answers a wait for a run after about 1 s. | runs.md |
+
+## Rehearsals
+
+| | name | promise | source |
+| --- | --- | --- | --- |
+| P407 | rehearsal-apart | Nothing of a rehearsal reaches the log, the real state, the feed, the metrics of requests or the application's log lines, and no effect is sent. The plan `rehearsing` judges the log, the state, the feed and the effects, by the older promises. | running.md |
+| P408 | rehearsal-yields | It begins in a quiet worker with 1.2 GB of free heap and 2 GB of free disk, stops within about 0.1 s when calls come, and ends after about `rehearsalSeconds`. Readiness does not wait for it. | running.md |
+| P409 | rehearsal-files | Its ports are on loopback, with secrets of their own. Its files are deleted when it ends, before a purge and at a start. | running.md |
+
+## Committing by majority
+
+| | name | promise | source |
+| --- | --- | --- | --- |
+| P410 | majority-quick | With `commitByMajority`, a reply waits only for the quickest two log nodes, which have synced it. Every other promise holds with it. *Judged* by the older promises, with `--set`. | running.md |
+| P411 | majority-takeover | A new leader needs the spools of two log nodes that have not just restarted, or else of all three. | running.md, guarantees.md |
+| P412 | majority-optional | Before version 17, or without Baton's own log nodes, commits wait as without it. Restarting the workers without it turns it off. | running.md |
+| P413 | majority-purged | `baton purge` empties the spools, and names a log node that is down and has one. `baton delete-topic` deletes them with their log. | running.md, data.md |
+
+## Migrations of collections
+
+| | name | promise | source |
+| --- | --- | --- | --- |
+| P414 | migrate-order | A deploy is refused if a migration may search a collection whose order the deploy changes. It may copy that. | deploys.md |
+
 ## What has become weaker since 0.3.1
 
 These follow from this release's changes:
@@ -97,6 +141,8 @@ These follow from this release's changes:
 - **P97 and P300.** Fewer added fields deploy without a migration, and no added record component does.
 - **P87.** After a deploy, the feed may repeat its last line, so an entity can have two equal lines between two marks.
 - **P26.** A reused ID gets the first reply, and no 409, if two calls differ only in their descriptions.
+- **A frozen worker** is replaced after 2 s, and not 0.8 s, if it had announced a collection (P405).
+- **With `commitByMajority`,** the log also waits for an operator if the leader dies while one log node is down and another has just restarted (P411).
 - **P158.** HTTP/2 by upgrade is off by default.
 - **One disk of another log** now keeps all nodes from starting where there is no pin, and a disk that is over 512 elections old stays out. So the log waits for an operator in more cases (P147, P9).
 
