@@ -1,6 +1,6 @@
 # What 0.4.0 promises
 
-This goes on from the recording check's list of 350 promises, which is frozen at 0.3.0. It was written from the manual and the changelog of 035bbf24 alone, by a model that wrote none of the code. Another added P396 to P414 from the manual of cf36bd24, and brought P358, P367, P369 and P379 up to it.
+This goes on from the recording check's list of 350 promises, which is frozen at 0.3.0. It was written from the manual and the changelog of 035bbf24 alone, by a model that wrote none of the code. Another added P396 to P414 from the manual of 61a31da4, and brought P358, P367, P369 and P379 up to it.
 It says what is written, and not what the code does. A name with a judge in [the check](../../460-checking-migrations-and-the-upgrade.md) is marked *judged*.
 
 ## Deploys
@@ -94,8 +94,8 @@ It says what is written, and not what the code does. A name with a judge in [the
 | --- | --- | --- | --- |
 | P396 | batch-lines | With `Accept: application/x-ndjson`, an entry has one line at most, with its own reply. A line is as final as any reply, and an entry without one may be sent again. *Judged,* with `--streamed`. | http.md |
 | P397 | batch-line-prompt | A line waits 100 ms at most for others, and the last waits for nothing. | http.md |
-| P398 | flood-refused | A worker refuses a request as it arrives, when a newcomer would wait 0.5 s longer than its oldest queued call has, or over 2.5 s. A burst or a failover is only a delay, and under 32 queued requests none is refused for its wait. | running.md |
-| P399 | flood-oldest | A worker that admits a caller would admit every earlier one that sends `Baton-Waited`. A caller is overtaken by at most its client's pause and its call's time in the cluster. | running.md |
+| P398 | flood-refused | A worker refuses a request as it arrives, when a newcomer would wait 0.5 s longer than its oldest queued call has, or over 2.5 s, or when it queues three shares and over 0.5 s of work. A failover is only a delay. With under 32 batches queued no batch is refused for its wait, and likewise for single calls. | running.md |
+| P399 | flood-oldest | A worker that admits a caller would at that moment admit every earlier one that sends `Baton-Waited`. A caller is overtaken only while it pauses, and while its call is in the cluster. | running.md |
 | P400 | flood-handed-back | A queued call is handed back if it has had no turn for 8 s, and dropped a second after its client has closed. | running.md |
 
 ## Slow workers
@@ -104,7 +104,7 @@ It says what is written, and not what the code does. A name with a judge in [the
 | --- | --- | --- | --- |
 | P401 | rest-found | A worker that is far slower than the median one rests, with nothing replayed: after about 1 s for pauses, 3 s for its network, 4 s for its thread, and 10 s for its disk. It answers calls and `/readyz` with a 503. | guarantees.md |
 | P402 | rest-bounded | Being busy, or trouble that most workers share, makes nobody rest. At most half of the workers rest. *Judged* where there is no fault, as P68. | guarantees.md |
-| P403 | rest-ends | It gets its share back once it has been well for 5 s, after at least 20 s, and four times as long at each repeat within five minutes, up to 15 minutes. | guarantees.md |
+| P403 | rest-ends | It gets its share back once it has been well for 5 s, after at least 20 s, and four times as long at each repeat within five minutes, up to 15 minutes. In a busy cluster a repeat lasts that long, or until the load has gone. | guarantees.md |
 | P404 | rest-or-dismissal | It is dismissed instead in a cluster of over 24 workers, before version 17, or if the change takes over 5 s. | guarantees.md |
 | P405 | f-collection | A worker that has announced a collection of its whole heap may be silent for 2 s. | guarantees.md |
 | P406 | leave-ends-waits | A worker that is leaving answers a wait for a run after about 1 s. | runs.md |
@@ -114,7 +114,7 @@ It says what is written, and not what the code does. A name with a judge in [the
 | | name | promise | source |
 | --- | --- | --- | --- |
 | P407 | rehearsal-apart | Nothing of a rehearsal reaches the log, the real state, the feed, the metrics of requests or the application's log lines, and no effect is sent. The plan `rehearsing` judges the log, the state, the feed and the effects, by the older promises. | running.md |
-| P408 | rehearsal-yields | It begins in a quiet worker with 1.2 GB of free heap and 2 GB of free disk, stops within about 0.1 s when calls come, and ends after about `rehearsalSeconds`. Readiness does not wait for it. | running.md |
+| P408 | rehearsal-yields | It begins in a quiet cluster, on a worker with 1.2 GB of free heap and 2 GB of free disk, stops within about 0.1 s when calls come, and ends after about `rehearsalSeconds`. Readiness does not wait for it. | running.md |
 | P409 | rehearsal-files | Its ports are on loopback, with secrets of their own. Its files are deleted when it ends, before a purge and at a start. | running.md |
 
 ## Committing by majority
@@ -130,7 +130,7 @@ It says what is written, and not what the code does. A name with a judge in [the
 
 | | name | promise | source |
 | --- | --- | --- | --- |
-| P414 | migrate-order | A deploy is refused if a migration may search a collection whose order the deploy changes. It may copy that. | deploys.md |
+| P414 | migrate-order | A deploy is refused if a sorted collection would be out of order, also one that a migration takes. | deploys.md |
 
 ## What has become weaker since 0.3.1
 
