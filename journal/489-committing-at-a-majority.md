@@ -1,4 +1,4 @@
-# 489. Committing at the speed of a majority
+# Committing at the speed of a majority
 
 ```sh
 bin/baton bench --workers 10 --scale 0.05 --bulk 100 --rate 213000,213000,213000 --fault noise:log@1,kill:log@3,freeze:log@3 \

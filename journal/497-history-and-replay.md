@@ -1,4 +1,4 @@
-# 497. Which requests changed this entity?
+# Which requests changed this entity?
 
 **This is not in the product yet.** The commands, the console's button, the debugger, the testkit's part, their tests and the manual's page are in [a patch](prototypes/history-and-replay.patch). What keeps it out is the [target of speed](#figures), and [the points at the end](#left-open). Nobody else has read it.
 

@@ -1,4 +1,4 @@
-# 500. Where the time goes on one host, and the collector's options
+# Where the time goes on one host, and the collector's options
 
 The main job ran with ten workers, three log nodes and the driver on 32 cores, at scale 0.05. [The results](results/one-host-0.4.0.md) have the commands and the runs, and [510](510-where-the-time-goes-on-sixteen-machines.md) the job at full size.
 The kernel gave each thread's time and its wait for a core, and async-profiler 4.6 split that time by stack, at 2 ms. Other tenants took 2 to 15% of the cores during these profiles, so trust the shares more than the sums.

@@ -82,11 +82,13 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [478. What a sale still costs](478-what-a-sale-still-costs.md)
 - [483. Answering each call of a batch when it is done](483-answering-each-call.md)
 - [484. Telling a flood from a backlog](484-floods.md)
-- [489. 489. Committing at the speed of a majority](489-committing-at-a-majority.md)
+- [489. Committing at the speed of a majority](489-committing-at-a-majority.md)
 - [493. A slow worker rests](493-a-slow-worker-rests.md)
 - [494. What the scheduler keeps across generations](494-what-outlives-a-generation.md)
 - [495. Foreseen collections, fills, and two faults of drains](495-pauses-that-are-no-deaths.md)
+- [497. Which requests changed this entity?](497-history-and-replay.md)
 - [500. Where the time goes on one host, and the collector's options](500-where-the-time-goes-on-one-host.md)
+- [503. Signed-in users](503-signed-in-users.md)
 - [510. Where the time goes on sixteen machines](510-where-the-time-goes-on-sixteen-machines.md)
 - [511. Storage was left alone](511-storage-was-left-alone.md)
 - [512. Tests of real processes wait for the cores](512-tests-wait-for-the-cores.md)
