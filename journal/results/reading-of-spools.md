@@ -3,7 +3,7 @@
 A reader who wrote none of it tried to break [`commitByMajority`](../489-committing-at-a-majority.md), as of 61a31da4. **It should not become the default yet.**
 The nine rules held by reasoning. Three faults lay between them and real log nodes, where the simulator does not look, and their mends are new.
 
-**Read:** the [protocol](../../runtime/engine/src/main/java/baton/engine/cluster/control/package-info.java) and its classes, `KafkaSpool`, `SpoolTopic`, the log node's start, elector and scrubber, `Witness`, `LogReader`, backups, the purge, and parts of Kafka's published source.
+**Read:** the protocol (in the package `engine.cluster.control`) and its classes, `KafkaSpool`, `SpoolTopic`, the log node's start, elector and scrubber, `Witness`, `LogReader`, backups, the purge, and parts of Kafka's published source.
 **Tried:** one case in the simulator, and scripts on three real log nodes with one worker, each once, on a crowded machine.
 
 ## Finds
