@@ -214,6 +214,11 @@
         <artifactId>jctools-core</artifactId>
         <version>4.0.7</version>
       </dependency>
+      <dependency>
+        <groupId>com.nimbusds</groupId>
+        <artifactId>nimbus-jose-jwt</artifactId>
+        <version>10.10</version>
+      </dependency>
       <!-- Modules would otherwise pick different versions, and their jars share one folder. -->
       <dependency>
         <groupId>org.jspecify</groupId>

@@ -3,8 +3,12 @@ import { parseExactly } from "./json.js";
 export interface ClientSettings {
   /** Any number of the cluster's workers, such as `http://127.0.0.1:8080`. In a browser, `[location.origin]`. */
   urls: readonly string[];
-  /** A call token. Every visitor can read one that a page holds, so limit it to that page's workflows. */
-  token?: string | undefined;
+  /**
+   * A call token, or a signed-in user's. Every visitor can read a call token that a page holds, so limit it.
+   * A function is asked before each attempt, so that a call can outlast a token. All that it gives must be one
+   * user's, since another's retry is another request.
+   */
+  token?: string | (() => string | Promise<string>) | undefined;
   /** How long to keep trying. The default is a minute. */
   deadlineMillis?: number | undefined;
 }
@@ -33,17 +37,16 @@ const JSON_LINES = "application/x-ndjson";
 export class Cluster {
   readonly workers: readonly string[];
   readonly deadlineMillis: number;
-  readonly #authorization: Record<string, string>;
+  readonly #token: ClientSettings["token"];
   readonly #restingUntil = new Map<string, number>();
   #turn: number;
 
   constructor({ urls, token, deadlineMillis = 60_000 }: ClientSettings) {
     if (!Array.isArray(urls) || urls.length === 0) throw new TypeError("urls must list at least one worker");
     if (!(deadlineMillis > 0)) throw new TypeError("deadlineMillis must be above zero");
-    if (token !== undefined && !/^[!-~]+$/.test(token.trim())) throw new TypeError("a token is one word of ASCII");
     this.workers = urls.map(checkedUrl);
     this.deadlineMillis = deadlineMillis;
-    this.#authorization = token === undefined ? {} : { Authorization: `Bearer ${token.trim()}` };
+    this.#token = token === undefined || typeof token === "function" ? token : checkedToken(token);
     this.#turn = Math.floor(Math.random() * urls.length);
   }
 
@@ -59,9 +62,10 @@ export class Cluster {
     this.#restingUntil.set(worker, performance.now() + millis);
   }
 
-  open(url: string, signal: AbortSignal, post?: Post): Promise<Response> {
+  async open(url: string, signal: AbortSignal, post?: Post): Promise<Response> {
+    const token = typeof this.#token === "function" ? await suppliedBy(this.#token, signal) : this.#token;
     const headers = {
-      ...this.#authorization,
+      ...(token !== undefined && { Authorization: `Bearer ${token}` }),
       ...(post && { "Content-Type": "application/json", Accept: `${JSON_LINES}, application/json` }),
       ...(post && post.waitedMillis > 0 && { "Baton-Waited": String(Math.min(post.waitedMillis, 2 ** 31)) }),
     };
@@ -85,6 +89,17 @@ export class Cluster {
     }
     return { status, headers, json: undefined, hasLines: true };
   }
+}
+
+/** The signal ends the wait, so that a supplier which hangs cannot hold a call past its deadline. */
+async function suppliedBy(supplier: () => string | Promise<string>, signal: AbortSignal): Promise<string> {
+  const aborted = new Promise<never>((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
+  return checkedToken(await Promise.race([aborted, (async () => supplier())()]));
+}
+
+function checkedToken(token: string): string {
+  if (!/^[!-~]+$/.test(token.trim())) throw new TypeError("a token is one word of ASCII");
+  return token.trim();
 }
 
 function checkedUrl(url: string): string {

@@ -12,17 +12,19 @@ const REJECTED = '{"status":"rejected","error":{"type":"unauthorized","message":
 /** Gives each request the next scripted response, and then commits every call. Status 0 hangs up. */
 async function fakeWorker(context: TestContext, script: [number, string][], horizon = 0) {
   const batches: string[][] = [];
+  const tokens: (string | undefined)[] = [];
   const server = createServer(async (request, response) => {
     if (request.url?.startsWith("/v1/requests/")) return response.writeHead(410).end(`{"horizon":${horizon}}`);
     const ids = request.method === "POST" ? ((await json(request)) as { id: string }[]).map(({ id }) => id) : [];
     batches.push(ids);
+    tokens.push(request.headers.authorization);
     const replies = ids.map((id) => ({ id, status: "committed", position: 1, time: 2, result: 3 }));
     const [status, body] = script.shift() ?? [200, JSON.stringify(replies)];
     return status === 0 ? response.destroy() : response.writeHead(status).end(body.replace("$ID", `"${ids[0]}"`));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
-  return { urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`], batches };
+  return { urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`], batches, tokens };
 }
 
 const add = () => Counter.add("c", { amount: 1n });
@@ -36,6 +38,15 @@ test("calls that are made together share batches", async (context) => {
 
   assert.deepEqual(batches.map((ids) => ids.length).sort(), [1_000, 1_000, 500]);
   assert.equal(new Set(batches.flat()).size, 2_500);
+});
+
+test("a retry asks for a token again, and a supplier that hangs cannot outlast the deadline", async (context) => {
+  const { urls, batches, tokens } = await fakeWorker(context, [[503, "{}"]]);
+  await new BatonClient({ urls, token: async () => `t${batches.length}` }).call(add());
+  assert.deepEqual(tokens, ["Bearer t0", "Bearer t1"]);
+
+  const stuck = new BatonClient({ urls, token: () => new Promise(() => {}), deadlineMillis: 200 });
+  await assert.rejects(stuck.call(add()), { name: "InDoubt" });
 });
 
 test("a line answers its call at once, and only the calls without one are sent again", async (context) => {

@@ -11,6 +11,16 @@ public final class Request {
     return World.current().requestId();
   }
 
+  /**
+   * The signed-in user who sent it.
+   *
+   * @throws IllegalStateException unless one has called a {@linkplain Workflow#signedIn workflow
+   *     for them}. So there is none in a wake, in an effect's answer, or in a run
+   */
+  public static Caller caller() {
+    return World.current().caller();
+  }
+
   /** Whole milliseconds, taken from the log. It never goes back. */
   public static Instant time() {
     return World.current().time();

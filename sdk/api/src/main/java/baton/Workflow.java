@@ -15,4 +15,10 @@ public @interface Workflow {
    * acknowledged before it was sent.
    */
   boolean readOnly() default false;
+
+  /**
+   * Whether signed-in users may call it. They choose its target and its arguments, so it must check
+   * those against {@link Request#caller}.
+   */
+  boolean signedIn() default false;
 }

@@ -44,6 +44,9 @@ public final class World {
   public static final String PROBLEM_WITH_READ =
       "a read-only workflow changed an entity, or used Request.id() or Request.random()";
 
+  /** Likewise, why {@link Request#caller} has thrown. */
+  public static final String PROBLEM_WITH_CALLER = "no signed-in user has sent this request";
+
   /** The last millisecond of the year 9999. A later timer would never be due either. */
   private static final Instant LATEST_DUE_TIME = Instant.parse("9999-12-31T23:59:59.999Z");
 
@@ -76,6 +79,7 @@ public final class World {
   private boolean isReadOnly;
   private String requestId = "request";
   private Instant time = Instant.EPOCH;
+  private Caller caller;
   private RandomGenerator random = new Random(0);
   private Abort abort;
   private boolean canUndo = true;
@@ -101,6 +105,7 @@ public final class World {
   /** Sets what {@link Request#id} answers from now on. */
   public void beginRequest(String requestId) {
     this.requestId = requestId;
+    caller = null;
     abort = null;
     isReadOnly = false;
     canUndo = true;
@@ -115,6 +120,11 @@ public final class World {
     beginRequest(requestId);
     this.time = time;
     this.random = random;
+  }
+
+  /** Sets what {@link Request#caller} answers, until the next request begins. */
+  public void signIn(Caller user) {
+    caller = user;
   }
 
   /** Sets what sees each effect as it is sent, since what it holds may change afterwards. */
@@ -506,6 +516,17 @@ public final class World {
   String requestId() {
     refuseIfReadOnly();
     return requestId;
+  }
+
+  Caller caller() {
+    refuseInACondition();
+    if (caller == null) {
+      throw new IllegalStateException(PROBLEM_WITH_CALLER);
+    }
+    Map<String, List<String>> claims = new TreeMap<>();
+    caller.claims().forEach((name, values) -> claims.put(name, new ArrayList<>(values)));
+    claims.values().removeIf(List::isEmpty);
+    return new Caller(caller.subject(), claims);
   }
 
   Instant time() {

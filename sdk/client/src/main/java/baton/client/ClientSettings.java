@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -28,13 +29,13 @@ public final class ClientSettings {
   final List<URI> workers;
   final Duration deadline;
   final Consumer<BiConsumer<String, String>> tracing;
-  private final String token;
+  private final Supplier<String> token;
   private final SSLContext tls;
 
   private ClientSettings(
       List<URI> workers,
       Duration deadline,
-      String token,
+      Supplier<String> token,
       SSLContext tls,
       Consumer<BiConsumer<String, String>> tracing) {
     this.tracing = tracing;
@@ -50,17 +51,31 @@ public final class ClientSettings {
       throw new IllegalArgumentException("at least one worker's URL is needed");
     }
     List<URI> workers = urls.stream().map(ClientSettings::parse).toList();
-    return new ClientSettings(workers, Duration.ofMinutes(1), null, null, header -> {});
+    return new ClientSettings(workers, Duration.ofMinutes(1), () -> null, null, header -> {});
   }
 
   /** Blanks and line breaks around it are left out. Null means no token. */
   public ClientSettings withToken(String bearerToken) {
+    String bare = checked(bearerToken);
+    return withTokens(() -> bare);
+  }
+
+  /**
+   * Asks for a token before each attempt, on any thread, so that a call can outlast one. The
+   * supplier should keep each token until shortly before its end. All must be one user's, since
+   * another's retry is another request.
+   */
+  public ClientSettings withTokens(Supplier<String> supplier) {
+    return new ClientSettings(workers, deadline, supplier, tls, tracing);
+  }
+
+  private static String checked(String bearerToken) {
     String bare = bearerToken == null ? null : bearerToken.strip();
     // The JDK's own refusal of a header would quote it.
-    if (bare != null && !bare.matches("[ -~]*")) {
+    if (bare != null && !bare.chars().allMatch(each -> each >= ' ' && each <= '~')) {
       throw new IllegalArgumentException("a token must be one line of printable ASCII");
     }
-    return new ClientSettings(workers, deadline, bare, tls, tracing);
+    return bare;
   }
 
   /** How long to keep trying a call before it is {@link InDoubt}. The default is a minute. */
@@ -118,7 +133,8 @@ public final class ClientSettings {
   /** A request to one of the workers, with the token. */
   public HttpRequest.Builder request(URI worker, String path) {
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(worker + path));
-    return token == null ? request : request.header("Authorization", "Bearer " + token);
+    String bearer = checked(token.get());
+    return bearer == null ? request : request.header("Authorization", "Bearer " + bearer);
   }
 
   private static URI parse(String url) {

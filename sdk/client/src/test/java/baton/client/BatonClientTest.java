@@ -95,6 +95,19 @@ class BatonClientTest {
   }
 
   @Test
+  void aRetryAsksForATokenAgain() {
+    worker.script.add(new Scripted(503, RETRY));
+    ClientSettings settings =
+        ClientSettings.of(List.of(worker.url())).withTokens(() -> "t" + worker.batches.size());
+
+    try (BatonClient signedIn = new BatonClient(settings)) {
+      assertThat(signedIn.call(Call.of(Shop::count, 7))).isEqualTo(7);
+    }
+
+    assertThat(worker.authorization).isEqualTo("Bearer t1");
+  }
+
+  @Test
   void aTargetMayBeBoundOrComeFirstButALambdaIsRefused() {
     String expected = "\"class\":\"Wallet\",\"key\":\"w/1\",\"method\":\"top\",\"args\":[5]}";
     assertThat(Call.ofVoid(Wallet::top, wallet, 5L).toString()).endsWith(expected);

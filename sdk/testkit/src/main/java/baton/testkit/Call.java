@@ -1,10 +1,24 @@
 package baton.testkit;
 
+import baton.Caller;
 import baton.testkit.json.Results;
 import java.util.Arrays;
 
-/** A workflow and its arguments. The key is null for a static workflow. */
-public record Call(String className, String key, String method, String argumentsJson) {
+/**
+ * A workflow and its arguments. The key is null for a static workflow, and the caller unless a
+ * signed-in user sends it.
+ */
+public record Call(
+    String className, String key, String method, String argumentsJson, Caller caller) {
+  public Call(String className, String key, String method, String argumentsJson) {
+    this(className, key, method, argumentsJson, null);
+  }
+
+  /** The same call from that user. Its workflow must be one for signed-in users. */
+  public Call from(Caller user) {
+    return new Call(className, key, method, argumentsJson, user);
+  }
+
   /** A static workflow with Java arguments. Give an entity as its key. */
   public static Call of(String className, String method, Object... arguments) {
     return on(className, null, method, arguments);

@@ -10,6 +10,7 @@ import baton.steps.Outcome;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
 import baton.steps.calls.BadCall;
+import baton.steps.calls.CallerBytes;
 import baton.steps.calls.Exactness;
 import baton.steps.calls.HiddenIndex;
 import baton.steps.calls.HiddenRun;
@@ -118,7 +119,10 @@ public final class CompiledTestkit extends Testkit {
   @Override
   Reply run(String requestId, Facts facts, Call call, Exactness exactness) {
     byte[] encoded = encode(call, UnorderedArrays.NONE);
-    byte[] callBytes = program.catalogue().mark(encoded, exactness);
+    byte[] marked = program.catalogue().mark(encoded, exactness);
+    requireAllowed(call, program.catalogue().open(marked).endpoint().isSignedIn());
+    byte[] callBytes =
+        call.caller() == null ? marked : CallerBytes.attach(marked, CallerBytes.of(call.caller()));
     // As on a worker, a read has no ID, and is undone along with any cache that it has filled.
     boolean isRead = program.catalogue().isRead(callBytes);
     return onDeepStack(

@@ -70,6 +70,7 @@ final class PlainTestkit extends Testkit {
   Reply run(String requestId, Facts facts, Call call, Exactness exactness) {
     var _ = encode(call, UnorderedArrays.NONE);
     Method workflow = application.workflow(call);
+    requireAllowed(call, workflow.getAnnotation(Workflow.class).signedIn());
     return transact(
         new Transaction(
             requestId,
@@ -288,6 +289,7 @@ final class PlainTestkit extends Testkit {
   }
 
   private Reply invoke(Method workflow, Call call, Exactness exactness) {
+    world.signIn(call.caller());
     try {
       Object result = invokeOn(workflow, call, exactness);
       WrittenValue written = results.writtenResult(result, workflow);

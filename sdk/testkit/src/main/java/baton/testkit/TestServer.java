@@ -1,7 +1,9 @@
 package baton.testkit;
 
+import baton.Caller;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.CallBytes;
+import baton.steps.calls.CallerBytes;
 import baton.steps.calls.Exactness;
 import baton.steps.calls.UnorderedArrays;
 import baton.testkit.json.Json;
@@ -20,6 +22,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -33,6 +37,7 @@ public final class TestServer implements AutoCloseable {
   private final Testkit testkit;
   private final HttpServer server;
   private final Map<String, Answered> answered = new HashMap<>();
+  private final Map<String, Caller> usersByHeader = new ConcurrentHashMap<>();
 
   TestServer(Testkit testkit) {
     this.testkit = testkit;
@@ -50,6 +55,13 @@ public final class TestServer implements AutoCloseable {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
+  /** What to give to {@code ClientSettings.withToken}, for a client that calls as that user. */
+  public String tokenOf(Caller user) {
+    String token = UUID.randomUUID().toString();
+    usersByHeader.put("Bearer " + token, user);
+    return token;
+  }
+
   @Override
   public void close() {
     server.stop(0);
@@ -59,7 +71,9 @@ public final class TestServer implements AutoCloseable {
     try (exchange) {
       String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
       ArrayNode replies = Json.NODES.arrayNode();
-      Json.parse(body).forEach(entry -> replies.add(replyTo(entry)));
+      String header = exchange.getRequestHeaders().getFirst("Authorization");
+      Caller user = header == null ? null : usersByHeader.get(header);
+      Json.parse(body).forEach(entry -> replies.add(replyTo(entry, user)));
       byte[] bytes = replies.toString().getBytes(StandardCharsets.UTF_8);
       exchange.getResponseHeaders().set("Content-Type", "application/json");
       exchange.sendResponseHeaders(200, bytes.length);
@@ -67,14 +81,16 @@ public final class TestServer implements AutoCloseable {
     }
   }
 
-  private ObjectNode replyTo(JsonNode entry) {
+  /** The user may be null. */
+  private ObjectNode replyTo(JsonNode entry, Caller user) {
     String id = entry.path("id").asText();
     Call call =
         new Call(
             entry.path("class").asText(),
             entry.path("key").textValue(),
             entry.path("method").asText(),
-            entry.has("args") ? entry.get("args").toString() : "[]");
+            entry.has("args") ? entry.get("args").toString() : "[]",
+            user);
     Exactness exactness =
         Exactness.of(entry.path("exact").asText(), entry.path("description").textValue());
     try {
@@ -86,7 +102,8 @@ public final class TestServer implements AutoCloseable {
       entry.path("unordered").forEach(pointer -> pointers.add(pointer.asText()));
       byte[] identity = identityOf(call, UnorderedArrays.at(pointers));
       Answered first =
-          answered.computeIfAbsent(id, _ -> new Answered(identity, run(id, call, exactness)));
+          answered.computeIfAbsent(
+              storedId(id, user), _ -> new Answered(identity, run(id, call, exactness)));
       boolean isRetry =
           Arrays.equals(first.identity, identity)
               || IntStream.range(0, UnorderedArrays.GUESSES)
@@ -101,13 +118,20 @@ public final class TestServer implements AutoCloseable {
     }
   }
 
+  /** As on a cluster, each user has IDs of their own. */
+  private static String storedId(String id, Caller user) {
+    return user == null ? id : CallerBytes.undatedId(CallerBytes.hashOf(user.subject(), id));
+  }
+
   private byte[] identityOf(Call call, UnorderedArrays unordered) {
     return CallBytes.identity(testkit.encode(call, unordered));
   }
 
   private ObjectNode run(String id, Call call, Exactness exactness) {
     synchronized (testkit) {
-      Reply reply = testkit.run(id, testkit.nextFacts(testkit.time()), call, exactness);
+      Reply reply =
+          testkit.run(
+              storedId(id, call.caller()), testkit.nextFacts(testkit.time()), call, exactness);
       ObjectNode json =
           Json.NODES
               .objectNode()

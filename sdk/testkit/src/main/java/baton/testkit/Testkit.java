@@ -203,6 +203,12 @@ public abstract class Testkit {
   /** Whether the call is of a read-only workflow. */
   public abstract boolean isRead(Call call);
 
+  static void requireAllowed(Call call, boolean isForSignedInUsers) {
+    if (call.caller() != null && !isForSignedInUsers) {
+      throw new IllegalArgumentException(call + " is not of a workflow for signed-in users");
+    }
+  }
+
   /** The bytes that a worker would log for the call. */
   abstract byte[] encode(Call call, UnorderedArrays unordered);
 

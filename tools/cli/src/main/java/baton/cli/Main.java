@@ -25,6 +25,7 @@ import baton.cli.remote.QuarantineCommand;
 import baton.cli.remote.RaiseVersionCommand;
 import baton.cli.remote.RunsCommand;
 import baton.cli.remote.StatusCommand;
+import baton.cli.remote.UserIdCommand;
 import baton.cli.remote.WatchCommand;
 import baton.cli.worker.DevCommand;
 import baton.cli.worker.WorkerCommand;
@@ -57,6 +58,7 @@ public final class Main {
     CallCommand.class,
     WatchCommand.class,
     InspectCommand.class,
+    UserIdCommand.class,
     PendingCommand.class,
     AnswerCommand.class,
     RunsCommand.class,

@@ -2,10 +2,11 @@ package baton.server.http;
 
 import static baton.server.http.exchange.AccessLevel.ANYONE;
 import static baton.server.http.exchange.AccessLevel.CALLERS;
-import static baton.server.http.exchange.AccessLevel.CALLERS_AND_OPERATORS;
 import static baton.server.http.exchange.AccessLevel.FEED_READERS_AND_OPERATORS;
 import static baton.server.http.exchange.AccessLevel.MONITORS_AND_OPERATORS;
 import static baton.server.http.exchange.AccessLevel.OPERATORS;
+import static baton.server.http.exchange.AccessLevel.USERS_AND_CALLERS;
+import static baton.server.http.exchange.AccessLevel.USERS_CALLERS_AND_OPERATORS;
 
 import baton.server.http.admin.AbortRoutes;
 import baton.server.http.admin.AdminRoutes;
@@ -26,6 +27,7 @@ import baton.server.http.exchange.HttpRoute;
 import baton.server.http.exchange.MemoryBudget;
 import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.Response;
+import baton.server.http.signin.VerifiedToken;
 import baton.server.http.watch.WatchTable;
 import baton.steps.calls.BadCall;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -109,7 +111,21 @@ final class HttpRouter {
       String name = BadCall.quote(method + " /" + String.join("/", path));
       throw new Refusal(Refusal.Kind.UNKNOWN, "there is no such route as " + name + hint);
     }
-    String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+    authorize(exchange, route, client, server);
+    if (!ids.isEmpty() && !hasGoodId) {
+      throw RequestIds.INVALID;
+    }
+    return route;
+  }
+
+  private void authorize(
+      HttpExchange exchange, HttpRoute route, SocketAddress client, SocketAddress server) {
+    String authorization = exchange.head.headers().get(HttpHeaderNames.AUTHORIZATION);
+    if (tokens.userIn(route.accessLevel(), authorization) instanceof VerifiedToken token) {
+      exchange.user = token.user();
+      exchange.isStillAdmitted = token::isValid;
+      return;
+    }
     Optional<CallRights> rights = tokens.authenticate(route.accessLevel(), authorization);
     if (rights.isEmpty()) {
       tokenless.check(route.accessLevel(), exchange.head, client, server);
@@ -118,27 +134,23 @@ final class HttpRouter {
       exchange.isStillAdmitted =
           () -> tokens.admits(route.accessLevel(), authorization, rights.get());
     }
-    if (!ids.isEmpty() && !hasGoodId) {
-      throw RequestIds.INVALID;
-    }
-    return route;
   }
 
   private List<Row> postRoutes() {
     return List.of(
         post(
             "v1/batch",
-            CALLERS,
+            USERS_AND_CALLERS,
             CallRoutes.MAX_BATCH_BYTES,
             (exchange, _) -> calls.batch(exchange)),
         post(
             "v1/check",
-            CALLERS,
+            USERS_AND_CALLERS,
             CallRoutes.MAX_BATCH_BYTES,
             (exchange, _) -> calls.check(exchange)),
         post(
             "v1/requests",
-            CALLERS_AND_OPERATORS,
+            USERS_CALLERS_AND_OPERATORS,
             CallRoutes.MAX_BATCH_BYTES,
             (exchange, _) -> calls.lookUpAll(exchange)),
         post(
@@ -148,12 +160,12 @@ final class HttpRouter {
             (exchange, path) -> NoteRoute.post(calls, exchange, path.get(2))),
         post(
             "v1/call/*/*",
-            CALLERS,
+            USERS_AND_CALLERS,
             CallRoutes.MAX_CALL_BYTES,
             (exchange, path) -> calls.call(exchange, path.get(2), null, path.get(3))),
         post(
             "v1/call/*/*/*",
-            CALLERS,
+            USERS_AND_CALLERS,
             CallRoutes.MAX_CALL_BYTES,
             (exchange, path) -> calls.call(exchange, path.get(2), path.get(3), path.get(4))),
         post(
@@ -185,19 +197,19 @@ final class HttpRouter {
     return List.of(
         get(
             "v1/requests/*",
-            CALLERS_AND_OPERATORS,
+            USERS_CALLERS_AND_OPERATORS,
             (exchange, path) -> calls.lookUp(exchange, path.get(2))),
         get(
             "v1/runs/*/*",
-            CALLERS_AND_OPERATORS,
+            USERS_CALLERS_AND_OPERATORS,
             (exchange, path) -> runs.read(exchange, path.get(2), path.get(3))),
         get(
             "v1/watch/*/*",
-            CALLERS,
+            USERS_AND_CALLERS,
             (exchange, path) -> watching.watch(exchange, path.get(2), null, path.get(3))),
         get(
             "v1/watch/*/*/*",
-            CALLERS,
+            USERS_AND_CALLERS,
             (exchange, path) -> watching.watch(exchange, path.get(2), path.get(3), path.get(4))),
         page("healthz", ANYONE, () -> Response.text(200, "text/plain", "alive\n")),
         get("readyz", ANYONE, (exchange, _) -> exchange.respond(readiness(exchange))),
@@ -228,8 +240,8 @@ final class HttpRouter {
         get("v1/admin/feed", FEED_READERS_AND_OPERATORS, (exchange, _) -> feed.feed(exchange)),
         get(
             "v1/openapi.json",
-            CALLERS_AND_OPERATORS,
-            (exchange, _) -> exchange.respond(admin.openApi(exchange.rights))),
+            USERS_CALLERS_AND_OPERATORS,
+            (exchange, _) -> exchange.respond(admin.openApi(exchange))),
         page("", ANYONE, () -> ConsoleFiles.get("index.html")),
         page("console", ANYONE, () -> ConsoleFiles.get("index.html")),
         get(

@@ -3,6 +3,8 @@ package baton.server.http;
 import baton.server.http.exchange.AccessLevel;
 import baton.server.http.exchange.CallRights;
 import baton.server.http.exchange.Refusal;
+import baton.server.http.signin.TokenVerifier;
+import baton.server.http.signin.VerifiedToken;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.EnumMap;
@@ -42,6 +44,8 @@ public final class Tokens {
   /** The kinds are fixed at the start, so no later change can leave a route unguarded. */
   private final Map<Kind, AtomicReference<List<Grant>>> grants = new EnumMap<>(Kind.class);
 
+  private volatile TokenVerifier users;
+
   /** A kind that has no token here is not asked for. */
   public Tokens(Map<Kind, List<Grant>> first) {
     first.forEach(
@@ -55,6 +59,28 @@ public final class Tokens {
   /** Replaces all tokens of a kind that it had at the start. With none, that kind admits nobody. */
   public void replace(Kind kind, List<Grant> tokens) {
     grants.get(kind).set(List.copyOf(tokens));
+  }
+
+  /** Also admits signed-in users, from now on. */
+  public void admitUsers(TokenVerifier verifier) {
+    users = verifier;
+  }
+
+  /** Null unless the route takes users, and the header has a user's token. It may throw. */
+  VerifiedToken userIn(AccessLevel accessLevel, String header) {
+    if (users == null
+        || (accessLevel != AccessLevel.USERS_AND_CALLERS
+            && accessLevel != AccessLevel.USERS_CALLERS_AND_OPERATORS)) {
+      return null;
+    }
+    String token = textOfBearerIn(header);
+    if (users.remembered(token) instanceof VerifiedToken known) {
+      return known;
+    }
+    boolean mayBeAUsers =
+        token.contains(".")
+            && grants.keySet().stream().allMatch(kind -> find(bytes(token), kind) == null);
+    return mayBeAUsers ? users.verify(token) : null;
   }
 
   public boolean guardsCalls() {
@@ -98,16 +124,20 @@ public final class Tokens {
 
   /** Empty if the Authorization header is null, or of another scheme. */
   static byte[] bearerIn(String header) {
+    return bytes(textOfBearerIn(header));
+  }
+
+  private static String textOfBearerIn(String header) {
     boolean isBearer = header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
-    return bytes(isBearer ? header.substring(SCHEME.length()).strip() : "");
+    return isBearer ? header.substring(SCHEME.length()).strip() : "";
   }
 
   private static List<Kind> admittedTo(AccessLevel accessLevel) {
     return switch (accessLevel) {
       case ANYONE -> List.of(Kind.values());
-      case CALLERS -> List.of(Kind.CALL);
+      case CALLERS, USERS_AND_CALLERS -> List.of(Kind.CALL);
       case OPERATORS -> List.of(Kind.ADMIN);
-      case CALLERS_AND_OPERATORS -> List.of(Kind.ADMIN, Kind.CALL);
+      case USERS_CALLERS_AND_OPERATORS -> List.of(Kind.ADMIN, Kind.CALL);
       case MONITORS_AND_OPERATORS -> List.of(Kind.ADMIN, Kind.MONITOR);
       case FEED_READERS_AND_OPERATORS -> List.of(Kind.ADMIN, Kind.FEED);
     };
@@ -118,7 +148,7 @@ public final class Tokens {
       case OPERATORS -> "an admin token";
       case MONITORS_AND_OPERATORS -> "a monitor token or an admin token";
       case FEED_READERS_AND_OPERATORS -> "a feed token or an admin token";
-      case ANYONE, CALLERS, CALLERS_AND_OPERATORS -> "a call token";
+      case ANYONE, CALLERS, USERS_AND_CALLERS, USERS_CALLERS_AND_OPERATORS -> "a call token";
     };
   }
 

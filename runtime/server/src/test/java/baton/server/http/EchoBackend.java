@@ -69,6 +69,11 @@ class EchoBackend implements Backend, Admin, Program {
     public static void of(String name) {}
   }
 
+  static final class Lobby {
+    @Workflow(signedIn = true)
+    public static void greet() {}
+  }
+
   static final class Echo {
     enum Mood {
       CALM,

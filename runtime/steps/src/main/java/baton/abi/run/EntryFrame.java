@@ -2,6 +2,7 @@ package baton.abi.run;
 
 import baton.Entity;
 import baton.abi.EntityType;
+import baton.steps.calls.CallerBytes;
 import baton.steps.calls.ResolvedCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,7 @@ final class EntryFrame extends Frame implements ResolvedCall.Resolver {
   private void buildArguments(Execution execution) {
     ResolvedCall open = execution.program.catalogue().open(call);
     staysHere = call.length > MAX_TRAVELLING_CALL_BYTES;
+    execution.transaction.caller = open.endpoint().isSignedIn() ? CallerBytes.in(call) : null;
     call = null;
     execution.transaction.endpoint = open.endpoint().number();
     execution.readOnly.watch(open.endpoint());

@@ -119,6 +119,9 @@ final class Messages {
   private ByteWriter begin(int kind) {
     ByteWriter out = writer.begin();
     execution.transaction.write(out);
+    if (execution.program.endpoint(execution.transaction.endpoint).isSignedIn()) {
+      execution.transaction.writeCaller(out);
+    }
     execution.unverified.write(out);
     execution.meter.save(out);
     execution.values.save(out);
@@ -135,6 +138,9 @@ final class Messages {
             : readAddress(new ByteReader(message, addressOffset, addressLength));
     ByteReader in = reader.begin(message, 0, addressOffset);
     execution.transaction.read(facts, in);
+    if (execution.program.endpoint(execution.transaction.endpoint).isSignedIn()) {
+      execution.transaction.readCaller(in);
+    }
     execution.announceVisit();
     execution.unverified.read(in, execution);
     execution.meter.restore(facts.limits(), in);

@@ -2,6 +2,7 @@ package baton.abi.run;
 
 import baton.World;
 import baton.abi.values.Context;
+import baton.steps.calls.CallerBytes;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -28,6 +29,15 @@ public final class Requests {
     return Execution.current().program.endpoint(transaction.endpoint).isHidden()
         ? World.internalRequestId(TimersAndEffects.position())
         : id;
+  }
+
+  /** See {@link CallerBytes#textsIn}. */
+  public static String[] callerTexts() {
+    byte[] caller = transaction().caller;
+    if (caller == null) {
+      throw new IllegalStateException(World.PROBLEM_WITH_CALLER);
+    }
+    return CallerBytes.textsIn(caller);
   }
 
   public static Instant time() {

@@ -13,6 +13,10 @@ final class TransactionHeader {
   Facts facts;
   String requestId;
   int endpoint;
+
+  /** Null unless a signed-in user has called a workflow for them. */
+  byte[] caller;
+
   int calls;
   long lookups;
   final LogBuffer log = new LogBuffer();
@@ -41,6 +45,7 @@ final class TransactionHeader {
     this.requestId = requestId;
     received = null;
     endpoint = 0;
+    caller = null;
     calls = 0;
     log.clear();
     locks.clear();
@@ -98,6 +103,15 @@ final class TransactionHeader {
     if (hasCacheCounts) {
       out.writeUnsigned(openCacheGaps).writeUnsigned(cacheInputChanges);
     }
+  }
+
+  /** Follows {@link #write}, but only for a workflow of signed-in users. */
+  void writeCaller(ByteWriter out) {
+    out.writeBytes(caller == null ? new byte[0] : caller);
+  }
+
+  void readCaller(ByteReader in) {
+    caller = in.skipIf(0) ? null : in.readBytes();
   }
 
   void read(Facts facts, ByteReader in) {

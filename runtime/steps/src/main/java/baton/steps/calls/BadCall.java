@@ -18,7 +18,7 @@ public final class BadCall extends RuntimeException {
     return new BadCall(false, problem);
   }
 
-  static BadCall unknown(String problem) {
+  public static BadCall unknown(String problem) {
     return new BadCall(true, problem);
   }
 

@@ -13,7 +13,7 @@ import java.util.List;
  *
  * <pre>
  * call  = flags, signature, the target's key if there is one, a value for each parameter,
- *         and perhaps DESCRIPTION text
+ *         perhaps DESCRIPTION text, and perhaps CALLER bytes
  * value = NULL | FALSE | TRUE | INTEGER signed | DECIMAL text | DOUBLE bits | STRING text
  *       | LIST value* END | SET value* END | MAP (value value)* END | OBJECT (STRING text value)* END
  * </pre>
@@ -41,6 +41,12 @@ public final class CallBytes {
    * either, since other kinds of client send none.
    */
   static final int IS_DESCRIBED = 128;
+
+  /**
+   * It ends with {@link CallerBytes}. Only the subject is part of its identity, since a retry may
+   * come with a newer token.
+   */
+  static final int HAS_CALLER = 64;
 
   private static final int NOT_OF_IDENTITY =
       HAS_NEGATIVE_ZERO | HAS_DECIMAL | IS_EXACT | IS_DESCRIBED;
@@ -72,6 +78,7 @@ public final class CallBytes {
   static final int MAP = 10;
   static final int OBJECT = 11;
   static final int DESCRIPTION = 12;
+  static final int CALLER = 13;
 
   private static final int DIGITS_OF_ANY_LONG = 18;
 
@@ -86,7 +93,8 @@ public final class CallBytes {
    * decimal more trailing zeros. Usually this returns the very array that was passed in.
    */
   public static byte[] identity(byte[] call) {
-    if (call.length == 0 || (call[0] & (HAS_SET_OR_MAP | NOT_OF_IDENTITY)) == 0) {
+    if (call.length == 0
+        || ((call[0] & (HAS_SET_OR_MAP | NOT_OF_IDENTITY)) == 0 && !CallerBytes.isIn(call))) {
       return call;
     }
     try {
@@ -95,6 +103,9 @@ public final class CallBytes {
       out.array()[0] &= ~NOT_OF_IDENTITY;
       while (hasArgument(in)) {
         copySorted(in, out);
+      }
+      if (CallerBytes.in(call) instanceof byte[] caller) {
+        out.writeByte(CALLER).writeString(new ByteReader(caller).readString());
       }
       return out.toByteArray();
     } catch (MalformedBytes | NumberFormatException | ArithmeticException e) {
@@ -108,12 +119,16 @@ public final class CallBytes {
   }
 
   /**
-   * The target's key, and then the strings and whole numbers among the arguments in their order, up
-   * to that many. Of bytes that are no client's call, it gives whatever can be read.
+   * The user's subject, the target's key, and then the strings and whole numbers among the
+   * arguments in their order, up to that many. Of bytes that are no client's call, it gives
+   * whatever can be read.
    */
   public static List<String> textsIn(byte[] call, int maxCount) {
     List<String> texts = new ArrayList<>();
     try {
+      if (CallerBytes.in(call) instanceof byte[] caller) {
+        texts.add(new ByteReader(caller).readString());
+      }
       ByteReader in = new ByteReader(call);
       boolean hasTarget = (in.readByte() & HAS_TARGET) != 0;
       in.skipString();
@@ -159,7 +174,7 @@ public final class CallBytes {
     return "read-" + signature.substring(0, signature.indexOf('/')).replace('#', '.');
   }
 
-  private static ByteReader atArguments(byte[] call) {
+  static ByteReader atArguments(byte[] call) {
     ByteReader in = new ByteReader(call);
     boolean hasTarget = (in.readByte() & HAS_TARGET) != 0;
     in.readString();
@@ -170,7 +185,9 @@ public final class CallBytes {
   }
 
   static boolean hasArgument(ByteReader in) {
-    return in.hasMore() && in.array()[in.position()] != DESCRIPTION;
+    return in.hasMore()
+        && in.array()[in.position()] != DESCRIPTION
+        && in.array()[in.position()] != CALLER;
   }
 
   static void skipValue(ByteReader in) {

@@ -19,6 +19,7 @@ final class CallForm {
   static String of(Endpoint endpoint) {
     CallForm form = new CallForm();
     form.text.append(endpoint.isReadOnly()).append(endpoint.result().shapes.compiler);
+    form.text.append(endpoint.isSignedIn());
     endpoint.parameters().forEach(each -> form.add(each.name(), each.shape()));
     while (!form.open.isEmpty()) {
       form.addParts(form.open.remove());

@@ -23,8 +23,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The workflows of one program. Safe to share between threads. */
 public final class Catalogue {
@@ -44,6 +47,7 @@ public final class Catalogue {
 
   private final List<Endpoint> workflows = new ArrayList<>();
   private boolean hasReads;
+  private Set<String> signedInNames = Set.of();
   private final Map<String, Endpoint> bySignature = new HashMap<>();
   private final Map<Name, List<Endpoint>> byName = new HashMap<>();
   private final Map<Name, Endpoint> internal = new HashMap<>();
@@ -111,6 +115,13 @@ public final class Catalogue {
       workflows.add(endpoint);
       bySignature.put(endpoint.signature, endpoint);
       hasReads |= endpoint.isReadOnly();
+      if (endpoint.isSignedIn()) {
+        signedInNames =
+            Stream.concat(
+                    signedInNames.stream(),
+                    Stream.of(owner.getSimpleName() + "." + method.getName()))
+                .collect(Collectors.toUnmodifiableSet());
+      }
       int first = endpoint.encodedSignature[0] & 0xFF;
       byFirstByte[first] = Arrays.copyOf(byFirstByte[first], byFirstByte[first].length + 1);
       byFirstByte[first][byFirstByte[first].length - 1] = endpoint;
@@ -400,6 +411,11 @@ public final class Catalogue {
     if (shapes.walker != null) {
       classes.forEach(type -> shapes.walker.constants().add(type, shapes.walker));
     }
+  }
+
+  /** The workflows for signed-in users, each as {@code Class.method}. */
+  public Set<String> signedInNames() {
+    return signedInNames;
   }
 
   /** Whether a call that this catalogue has encoded is of a read-only workflow. */

@@ -27,6 +27,7 @@ public final class Endpoint {
   private final boolean isInternal;
   private final boolean isHidden;
   private final boolean isReadOnly;
+  private final boolean isSignedIn;
   private final String nameOfRead;
   private volatile Boolean runsConstructors;
   private volatile String form;
@@ -47,6 +48,8 @@ public final class Endpoint {
     isHidden = isInternal || HiddenMembers.isRunRoute(method.getName());
     isReadOnly =
         method.getAnnotation(Workflow.class) instanceof Workflow marked && marked.readOnly();
+    isSignedIn =
+        method.getAnnotation(Workflow.class) instanceof Workflow marked && marked.signedIn();
     signature = signature(owner, method);
     nameOfRead = CallBytes.nameOfRead(signature);
     encodedSignature = new ByteWriter().writeString(signature).toByteArray();
@@ -73,6 +76,7 @@ public final class Endpoint {
     isInternal = workflow.isInternal;
     isHidden = workflow.isHidden;
     isReadOnly = workflow.isReadOnly;
+    isSignedIn = workflow.isSignedIn;
     signature = workflow.signature;
     nameOfRead = workflow.nameOfRead;
     encodedSignature = workflow.encodedSignature;
@@ -121,6 +125,11 @@ public final class Endpoint {
 
   public boolean isReadOnly() {
     return isReadOnly;
+  }
+
+  /** Whether signed-in users may call it. */
+  public boolean isSignedIn() {
+    return isSignedIn;
   }
 
   /** Equal in two versions only if they take the same JSON, and mean the same by its bytes. */

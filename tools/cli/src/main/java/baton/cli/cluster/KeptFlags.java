@@ -67,6 +67,8 @@ final class KeptFlags {
           TOPIC,
           "--listen",
           "--host-names",
+          "--oidc-issuer",
+          "--oidc-audience",
           "--zone",
           "--effect-timeout",
           "--otlp-url",

@@ -84,6 +84,7 @@ public final class DevCommand implements Callable<Integer> {
     NativeLibraries.load();
     try (Closeable _ = WorkerFolder.take(folder)) {
       WorkerFolder.requireTokensKnown(folder, http);
+      http.followIssuer();
       effects.addTo(http.protections()).keepIn(folder);
       FileLog log = new FileLog(folder.resolve("log")); // First, since damage must change nothing.
       keptEffects.save();

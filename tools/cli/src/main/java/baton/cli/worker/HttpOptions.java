@@ -8,6 +8,8 @@ import baton.server.http.AdminSecret;
 import baton.server.http.HttpLimits;
 import baton.server.http.HttpSettings;
 import baton.server.http.Tokens;
+import baton.server.http.signin.IssuerKeys;
+import baton.server.http.signin.TokenVerifier;
 import baton.server.net.Address;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -81,6 +83,18 @@ final class HttpOptions {
   Path feedTokenFile;
 
   @Option(
+      names = "--oidc-issuer",
+      paramLabel = "URL",
+      description = "Admit signed-in users whose tokens this OpenID Connect issuer has signed.")
+  String issuer;
+
+  @Option(
+      names = "--oidc-audience",
+      paramLabel = "NAME",
+      description = "The audience that their tokens must name.")
+  String audience;
+
+  @Option(
       names = "--had-no-token",
       description =
           "Say, at the first start on a folder of 0.2.0, that it was served with no token.")
@@ -95,12 +109,19 @@ final class HttpOptions {
   @Option(names = "--tls-key", paramLabel = "FILE", description = "Its PEM key, in PKCS #8.")
   Path key;
 
+  private IssuerKeys issuerKeys;
+
   /** For a worker in that folder, which also goes by those names. */
   HttpSettings settings(Path folder, String... ownNames) {
     if ((certificates == null) != (key == null)) {
       throw new UsageException("Give both --tls-cert and --tls-key, or neither.");
     }
     Tokens tokens = TokenSources.follow(tokenSources());
+    if ((issuer == null) != (audience == null)) {
+      throw new UsageException("Give both --oidc-issuer and --oidc-audience, or neither.");
+    } else if (issuer != null) {
+      admitUsers(tokens, folder);
+    }
     return new HttpSettings(
         address(tokens.guardsCalls()),
         tokens,
@@ -109,6 +130,30 @@ final class HttpOptions {
         hasToken() ? Optional.empty() : Optional.of(AdminSecret.newIn(folder)),
         Stream.concat(hostNames.stream(), Stream.of(ownNames)).toList(),
         allowsH2cUpgrade);
+  }
+
+  private void admitUsers(Tokens tokens, Path folder) {
+    try {
+      issuerKeys = new IssuerKeys(issuer, folder);
+    } catch (IllegalArgumentException problem) {
+      throw new UsageException("--oidc-issuer is wrong: " + problem.getMessage() + ".", problem);
+    }
+    tokens.admitUsers(new TokenVerifier(issuerKeys, audience));
+  }
+
+  /** Only {@code baton dev} may go without, since nobody but its developer reaches it. */
+  void requireCallTokenBesideUsers() {
+    if (issuer != null && !TokenFiles.isGiven(callTokenFile, TokenFiles.CALL_VARIABLE)) {
+      throw new UsageException(
+          "--oidc-issuer needs --call-token-file, or a request with no token could call anything.");
+    }
+  }
+
+  /** The caller holds the lock of the folder that it gave to {@link #settings}. */
+  void followIssuer() {
+    if (issuerKeys != null) {
+      issuerKeys.start();
+    }
   }
 
   boolean hasToken() {

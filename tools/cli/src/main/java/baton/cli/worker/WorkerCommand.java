@@ -162,6 +162,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
   public Integer call() throws Exception {
     checkDrain();
     HostNames.await(address, logNodes);
+    http.requireCallTokenBesideUsers();
     HttpSettings httpSettings = http.settings(folder, address.host());
     Webhooks webhooks = effects.webhooks();
     URI collector = spans.collector();
@@ -174,6 +175,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
     NativeLibraries.load();
     try (Closeable _ = WorkerFolder.take(folder)) {
       WorkerFolder.requireTokensKnown(folder, http);
+      http.followIssuer();
       effects.addTo(http.protections()).with("--peer-cert", tls.isPresent()).keepIn(folder);
       StartTimes times = new StartTimes();
       times.ended("launch");

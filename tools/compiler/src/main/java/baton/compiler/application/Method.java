@@ -1,6 +1,7 @@
 package baton.compiler.application;
 
 import baton.steps.calls.RunVersions;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -46,7 +47,7 @@ public record Method(ClassNode owner, MethodNode node) {
         && node.visibleAnnotations.stream().anyMatch(a -> a.desc.equals(descriptor));
   }
 
-  /** It is the annotation's only element. */
+  /** An annotation's values are its elements' names and values in turn. */
   public boolean isReadOnlyWorkflow() {
     return isWorkflow()
         && node.visibleAnnotations.stream()
@@ -54,7 +55,7 @@ public record Method(ClassNode owner, MethodNode node) {
                 a ->
                     a.desc.equals("Lbaton/Workflow;")
                         && a.values != null
-                        && a.values.contains(true));
+                        && Collections.indexOfSubList(a.values, List.of("readOnly", true)) >= 0);
   }
 
   /** The variables of its parameters, in order. Empty if the class file has no names. */

@@ -52,6 +52,10 @@ public final class Substitutes {
   public static final List<String> COPIED =
       List.of("baton/Index", "baton/Index$Range", "baton/Page");
 
+  /** So is this, but only into an application that uses it. */
+  private static final String CALLER = "baton/Caller";
+
+  private static final String CALLERS = PACKAGE + "Callers";
   private static final String SOURCE_PACKAGE = "baton/compiler/library/";
   private static final String INTRINSICS = "kotlin/jvm/internal/Intrinsics";
   private static final Pattern REPLACED =
@@ -186,9 +190,14 @@ public final class Substitutes {
     }
   }
 
+  /** Whether that class's methods tell of the running request. */
+  public static boolean isRequest(String owner) {
+    return owner.equals("baton/Request") || owner.equals(CALLERS);
+  }
+
   /** The substitute of this name, or null. */
   static ClassNode find(String name, Application application) {
-    if (!name.startsWith(PACKAGE) && !COPIED.contains(name)) {
+    if (!name.startsWith(PACKAGE) && !COPIED.contains(name) && !name.equals(CALLER)) {
       return null;
     }
     String source =
@@ -211,6 +220,7 @@ public final class Substitutes {
           "java/util/Collections.synchronizedList",
           "java/util/Collections.synchronizedMap" ->
           call.owner = PACKAGE + "S" + call.name.substring(1);
+      case "baton/Request.caller" -> call.owner = CALLERS;
       case "java/lang/System.getLogger" -> call.owner = PACKAGE + "SystemLogger";
       case INTRINSICS + ".sanitizeStackTrace" -> {
         // It only hides Kotlin's own lines from a stack trace, which a request cannot read.

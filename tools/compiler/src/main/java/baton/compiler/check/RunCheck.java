@@ -8,6 +8,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Locations;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
+import baton.compiler.application.Substitutes;
 import baton.compiler.check.reach.CodeLocation;
 import baton.compiler.check.reach.TypeUse;
 import baton.compiler.code.Names;
@@ -80,7 +81,7 @@ final class RunCheck {
       return null;
     }
     String owner = callee.owner().name;
-    if (owner.equals("baton/Request")) {
+    if (Substitutes.isRequest(owner)) {
       return "uses Request." + call.name + "()";
     } else if (owner.equals(OptIns.RUN) && call.name.equals("waitingAt")) {
       return "uses waitingAt()";

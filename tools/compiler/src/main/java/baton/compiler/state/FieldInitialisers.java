@@ -17,6 +17,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.application.Substitutes;
 import baton.compiler.code.Code;
 import baton.compiler.code.CodeText;
 import baton.compiler.code.Instructions;
@@ -188,7 +189,7 @@ public final class FieldInitialisers {
   /** What the methods that it calls need, the deploy finds out as it runs them. */
   private boolean isSimple(AbstractInsnNode instruction) {
     return Instructions.jumpTargets(instruction).isEmpty()
-        && !(instruction instanceof MethodInsnNode call && call.owner.equals("baton/Request"));
+        && !(instruction instanceof MethodInsnNode call && Substitutes.isRequest(call.owner));
   }
 
   /**

@@ -15,6 +15,7 @@ import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.Response;
 import baton.steps.calls.BadCall;
+import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
 import baton.steps.program.Program;
 import baton.steps.release.CompilerRelease;
@@ -235,8 +236,12 @@ public final class AdminRoutes {
     await(exchange, backend.admin().purge(id, query.text("only").isEmpty()));
   }
 
-  public Response openApi(CallRights rights) {
-    return json(OpenApi.describe(calls.program().catalogue(), rights));
+  /** It describes only what the request's token may use. */
+  public Response openApi(HttpExchange exchange) {
+    Catalogue catalogue = calls.program().catalogue();
+    CallRights rights =
+        exchange.user == null ? exchange.rights : CallRights.only(catalogue.signedInNames());
+    return json(OpenApi.describe(catalogue, rights));
   }
 
   /** The workflows, the entity classes, and the steps that the compiler made. */

@@ -96,6 +96,9 @@ final class OpenApi {
     operation.put(
         "summary", overloads.stream().map(Endpoint::toString).collect(Collectors.joining(" or ")));
     operation.putArray("tags").add(className);
+    if (first.isSignedIn()) {
+      operation.put("x-signed-in", true);
+    }
     ArrayNode parameters = operation.putArray("parameters");
     parameters.addObject().put("$ref", "#/components/parameters/id");
     if (!first.isStatic()) {

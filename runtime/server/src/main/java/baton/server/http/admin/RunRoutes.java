@@ -46,7 +46,8 @@ public final class RunRoutes {
     exchange.rights.requireRuns(className);
     Query query = new Query(exchange.head.uri(), "wait", "key");
     Duration patience = query.text("wait").map(RunRoutes::patience).orElse(Duration.ZERO);
-    poll(exchange, className, query.key(keyInPath), patience, false);
+    // So a signed-in user sees only the runs that have the ID of a request of theirs as their key.
+    poll(exchange, className, exchange.storedId(query.key(keyInPath)), patience, false);
   }
 
   public void cancel(HttpExchange exchange, String className, String key) {

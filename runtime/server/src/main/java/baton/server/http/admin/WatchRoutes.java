@@ -55,6 +55,7 @@ public final class WatchRoutes {
     calls.call(
         exchange,
         catalogue -> {
+          exchange.requireOpenToUser(catalogue, className, method);
           byte[] call = catalogue.encode(className, key, method, arguments);
           if (!catalogue.isRead(call)) {
             throw BadCall.malformed(

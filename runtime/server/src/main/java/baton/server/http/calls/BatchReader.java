@@ -236,6 +236,7 @@ final class BatchReader {
       throw TOO_LARGE;
     }
     exchange.rights.requireCall(draft.className, draft.method);
+    exchange.requireOpenToUser(catalogue, draft.className, draft.method);
     draft.unordered = unordered.apply(draft.unordered);
     byte[] call =
         draft.call != null && draft.unordered == UnorderedArrays.NONE ? draft.call : encode(draft);
@@ -244,10 +245,10 @@ final class BatchReader {
     }
     try {
       Exactness exactness = Exactness.of(draft.exact, draft.description);
-      return CallEntry.of(draft.id, catalogue.mark(call, exactness), catalogue);
+      return CallEntry.of(exchange, draft.id, catalogue.mark(call, exactness), catalogue);
     } catch (BadCall e) {
       // Another client may have made this call, and a description is no part of its identity.
-      Submission.Call retry = CallEntry.of(draft.id, call, catalogue).callIfTaken();
+      Submission.Call retry = CallEntry.of(exchange, draft.id, call, catalogue).callIfTaken();
       return new CallEntry(draft.id, null, Refusal.of(e), draft.id != null, retry);
     }
   }

@@ -1,6 +1,7 @@
 package baton.server.http.calls;
 
 import baton.engine.batch.Submission;
+import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.CallBytes;
@@ -32,19 +33,21 @@ record CallEntry(
         Catalogue catalogue, UnaryOperator<UnorderedArrays> unordered, IntPredicate isWanted);
   }
 
-  static CallEntry of(Submission.Call call) {
-    return new CallEntry(call.requestId(), call, null, false, call);
+  /** The ID is the client's, which for a signed-in user is not that of the call. */
+  static CallEntry of(String id, Submission.Call call) {
+    return new CallEntry(id, call, null, false, call);
   }
 
   /** A read's ID is only echoed, and may be null. */
-  static CallEntry of(String id, byte[] call, Catalogue catalogue) {
+  static CallEntry of(HttpExchange exchange, String id, byte[] encoded, Catalogue catalogue) {
+    byte[] call = exchange.user == null ? encoded : exchange.user.sign(encoded, catalogue);
     if (catalogue.isRead(call)) {
       return new CallEntry(id, Submission.Call.read(call), null, false, null);
     }
-    Submission.Call submission = new Submission.Call(id, call);
+    Submission.Call submission = new Submission.Call(exchange.storedId(id), call);
     return RequestIds.isPadded(id)
         ? new CallEntry(id, null, RequestIds.PADDED, true, submission)
-        : of(submission);
+        : of(id, submission);
   }
 
   static CallEntry refused(String id, Refusal refusal) {

@@ -56,9 +56,11 @@ public final class CallRoutes {
     exchange.rights.requireCall(className, method);
     runSingle(
         exchange,
-        (catalogue, unordered) ->
-            catalogue.encode(
-                className, key, method, exchange.body(), 0, exchange.bodyLength(), unordered),
+        (catalogue, unordered) -> {
+          exchange.requireOpenToUser(catalogue, className, method);
+          return catalogue.encode(
+              className, key, method, exchange.body(), 0, exchange.bodyLength(), unordered);
+        },
         usualResponder(exchange));
   }
 
@@ -111,7 +113,7 @@ public final class CallRoutes {
     exchange.id = id;
     submit(
         exchange,
-        List.of(new Submission.Lookup(id)),
+        List.of(new Submission.Lookup(exchange.storedId(id))),
         callGroup ->
             exchange.rights.isLimited() && !isExpiry(callGroup.reply(0))
                 ? Response.refusing(id, NO_LOOKUPS)
@@ -132,7 +134,8 @@ public final class CallRoutes {
     exchange.parse(
         () ->
             RequestIds.allIn(exchange).stream()
-                .<Submission>map(id -> new Submission.Lookup(id, /* wantsBody= */ false))
+                .<Submission>map(
+                    id -> new Submission.Lookup(exchange.storedId(id), /* wantsBody= */ false))
                 .toList(),
         lookups -> submit(exchange, lookups, callGroup -> areAnswered(callGroup.replies())));
   }
@@ -221,7 +224,7 @@ public final class CallRoutes {
     try {
       byte[] call = encoder.get();
       exchange.hold(call.length);
-      return CallEntry.of(exchange.id, call, catalogue);
+      return CallEntry.of(exchange, exchange.id, call, catalogue);
     } catch (BadCall e) {
       return CallEntry.mismatch(exchange.id, e);
     }

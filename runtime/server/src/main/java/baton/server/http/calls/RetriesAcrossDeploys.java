@@ -84,7 +84,9 @@ final class RetriesAcrossDeploys {
       giveUp(doubts); // The first deploy came while it waited.
     } else {
       ask(
-          doubts.stream().<Submission>map(i -> new Submission.Lookup(entries[i].id())).toList(),
+          doubts.stream()
+              .<Submission>map(i -> new Submission.Lookup(exchange.storedId(entries[i].id())))
+              .toList(),
           found -> lookedUp(doubts, found, reader));
     }
   }
@@ -233,14 +235,15 @@ final class RetriesAcrossDeploys {
       return; // Another call has the ID, and a read only echoes it.
     }
     if (isDoubt(index) || (answer != null && !isConflict)) {
-      entries[index] = CallEntry.of(rereading.call());
+      entries[index] = CallEntry.of(entries[index].id(), rereading.call());
       replies[index] = answer;
     }
   }
 
   /** Other code may have run it, so it must not be told that it never ran. */
   private void expire(int index, SubmissionReply expiry) {
-    entries[index] = CallEntry.of(new Submission.Call(entries[index].id(), new byte[0]));
+    entries[index] =
+        CallEntry.of(entries[index].id(), new Submission.Call(entries[index].id(), new byte[0]));
     replies[index] = expiry;
   }
 

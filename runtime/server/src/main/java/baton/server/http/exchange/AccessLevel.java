@@ -4,8 +4,11 @@ package baton.server.http.exchange;
 public enum AccessLevel {
   ANYONE,
   CALLERS,
+  /** Also signed-in users, so the route must name IDs by {@link HttpExchange#storedId}. */
+  USERS_AND_CALLERS,
+  /** Likewise. */
+  USERS_CALLERS_AND_OPERATORS,
   OPERATORS,
-  CALLERS_AND_OPERATORS,
   MONITORS_AND_OPERATORS,
   FEED_READERS_AND_OPERATORS
 }

@@ -4,6 +4,7 @@ import baton.server.http.backend.Backend;
 import baton.server.http.backend.CallGroup;
 import baton.steps.UnreadableState;
 import baton.steps.calls.BadCall;
+import baton.steps.calls.Catalogue;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -66,6 +67,9 @@ public final class HttpExchange {
 
   /** What its token may call and read. */
   public CallRights rights = CallRights.ALL;
+
+  /** Null unless its token is a signed-in user's. */
+  public SignedInUser user;
 
   /** Whether its token is still good. A response that has no end must ask from time to time. */
   public BooleanSupplier isStillAdmitted = () -> true;
@@ -202,6 +206,21 @@ public final class HttpExchange {
           bodyLength = unpacked.limit();
           handle();
         });
+  }
+
+  /**
+   * To a signed-in user, a workflow that is not marked does not exist. That depends on the code, so
+   * it is a {@link BadCall}, which is doubted like any other that a deploy could explain.
+   */
+  public void requireOpenToUser(Catalogue catalogue, String className, String method) {
+    if (user != null && !catalogue.signedInNames().contains(className + "." + method)) {
+      throw SignedInUser.unknownWorkflow(className + "." + method);
+    }
+  }
+
+  /** The ID under which the cluster knows a request that its client names so. */
+  public String storedId(String clientsId) {
+    return user == null ? clientsId : user.storedId(clientsId);
   }
 
   /** Throws a 401 if its token has been revoked since its head arrived. */

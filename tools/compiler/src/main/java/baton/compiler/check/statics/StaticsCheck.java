@@ -156,7 +156,7 @@ public final class StaticsCheck {
     boolean creates = call.name().equals("<init>") && hierarchy.isEntity(owner);
     boolean usesIndex =
         owner.startsWith("baton/Index") && call.name().matches("find|add|put|remove|page|take");
-    if ((looksUp || creates || usesIndex || owner.equals("baton/Request"))
+    if ((looksUp || creates || usesIndex || Substitutes.isRequest(owner))
         && !isCalledBack(site.method())) {
       findings.code(Rule.STATIC_INITIALISER, site, call + " is called by a static initialiser");
     }

@@ -1,0 +1,55 @@
+package baton.server.http.exchange;
+
+import baton.Caller;
+import baton.engine.state.DatedIds;
+import baton.steps.calls.BadCall;
+import baton.steps.calls.CallerBytes;
+import baton.steps.calls.Catalogue;
+import baton.steps.calls.Endpoint;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+
+/** The sender of a request whose token an issuer has signed. */
+public final class SignedInUser {
+  private static final long VARIANT_BITS = 0b10L << 62;
+
+  private final String subject;
+  private final byte[] callerBytes;
+
+  public SignedInUser(Caller caller) {
+    subject = caller.subject();
+    callerBytes = CallerBytes.of(caller);
+  }
+
+  public int sizeBytes() {
+    return callerBytes.length;
+  }
+
+  static BadCall unknownWorkflow(String name) {
+    return BadCall.unknown("there is no workflow " + BadCall.quote(name) + " for signed-in users");
+  }
+
+  /** The call as this user's. Every call of a user passes here, so this has the last word. */
+  public byte[] sign(byte[] call, Catalogue catalogue) {
+    Endpoint endpoint = catalogue.open(call).endpoint();
+    if (!endpoint.isSignedIn()) {
+      throw unknownWorkflow(endpoint.owner().getSimpleName() + "." + endpoint.method().getName());
+    }
+    return CallerBytes.attach(call, callerBytes);
+  }
+
+  /**
+   * The ID under which the cluster knows this user's request. So no user can name, or use up,
+   * another's. A dated ID keeps its date, and so still expires. Stored replies depend on this, so
+   * it must never change.
+   */
+  public String storedId(String id) {
+    byte[] hash = CallerBytes.hashOf(subject, id);
+    long millis = DatedIds.millisOf(id);
+    if (millis == DatedIds.UNDATED) {
+      return CallerBytes.undatedId(hash);
+    }
+    ByteBuffer bits = ByteBuffer.wrap(hash);
+    return DatedIds.of(millis, new UUID(bits.getLong(), bits.getLong() >>> 2 | VARIANT_BITS));
+  }
+}

@@ -1,0 +1,194 @@
+package baton.server.http;
+
+import static baton.server.http.RawClient.get;
+import static baton.server.http.RawClient.post;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.batch.Submission;
+import baton.engine.state.DatedIds;
+import baton.server.http.backend.CallGroup;
+import baton.server.http.signin.IssuerKeys;
+import baton.server.http.signin.TokenVerifier;
+import baton.steps.calls.CallBytes;
+import baton.steps.calls.CallerBytes;
+import com.nimbusds.jwt.PlainJWT;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class SignInTest extends ServerFixture {
+  private static final String GREET = "/v1/call/Lobby/greet";
+  private static final String CALL_TOKEN = "c".repeat(32);
+
+  @TempDir private Path keysFolder;
+  private LocalIssuer issuer;
+  private Tokens tokens;
+  private IssuerKeys keys;
+  private String ada;
+
+  @BeforeEach
+  void open() throws Exception {
+    issuer = new LocalIssuer();
+    tokens = tokens(List.of(CALL_TOKEN), List.of("a".repeat(32)), List.of());
+    follow(issuer.url);
+    start(tokens, Optional.empty(), HttpLimits.forThisMachine());
+    ada = issuer.sign(issuer.claimsOf("ada").claim("roles", List.of("staff")));
+    awaitAdmitted(ada);
+  }
+
+  @AfterEach
+  void close() {
+    keys.close();
+    issuer.close();
+  }
+
+  @Test
+  void aUserMayUseOnlyWhatIsMarked() throws Exception {
+    assertThat(statusOf(post("/v1/call/Echo/say", "[\"x\"]", as(ada)))).isEqualTo(404);
+    assertThat(connect().ask(post("/v1/call/Echo/say", "[1,2]", as(ada))).body())
+        .contains("there is no workflow 'Echo.say' for signed-in users");
+    String batch = "[{\"id\":\"b\",\"class\":\"Echo\",\"method\":\"say\",\"args\":[\"x\"]}]";
+    assertThat(connect().ask(post("/v1/batch", batch, as(ada))).body())
+        .contains("for signed-in users");
+    assertThat(connect().ask(get("/v1/openapi.json", as(ada))).body())
+        .contains("Lobby/greet", "x-signed-in")
+        .doesNotContain("Echo");
+    assertThat(statusOf(post("/v1/notes/n", "text", as(ada)))).isEqualTo(401);
+    assertThat(statusOf(get("/v1/admin/status", as(ada)))).isEqualTo(401);
+    assertThat(statusOf(post("/v1/call/Echo/say", "[\"x\"]", as(CALL_TOKEN)))).isEqualTo(200);
+    assertThat(statusOf(post(GREET, "[]"))).isEqualTo(401);
+  }
+
+  @Test
+  void aTokenThatIsNotRightInEveryWayIsRefused() throws Exception {
+    String bob = issuer.sign(issuer.claimsOf("bob"));
+    Date yesterday = Date.from(Instant.now().minusSeconds(86_400));
+    for (String token :
+        List.of(
+            issuer.sign(issuer.claimsOf("ada").audience("another")),
+            issuer.sign(issuer.claimsOf("ada").issuer("https://another.test")),
+            issuer.sign(issuer.claimsOf("ada").expirationTime(yesterday)),
+            issuer.sign(issuer.claimsOf("ada").expirationTime(null)),
+            issuer.sign(issuer.claimsOf(null)),
+            issuer.sign(issuer.claimsOf("ada").claim("story", "x".repeat(4_200))),
+            new PlainJWT(issuer.claimsOf("ada").build()).serialize(),
+            ada.substring(0, ada.lastIndexOf('.')) + bob.substring(bob.lastIndexOf('.')),
+            "no.token.at-all")) {
+      assertThat(statusOf(post(GREET, "[]", as(token)))).as(token).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void eachUserHasIdsOfTheirOwnWhichKeepTheirDates() throws Exception {
+    String id = DatedIds.of(1_800_000_000_000L, UUID.randomUUID());
+    String bob = issuer.sign(issuer.claimsOf("bob"));
+
+    Submission.Call adas = callOf(ada, id);
+    Submission.Call bobs = callOf(bob, id);
+
+    assertThat(List.of(id, adas.requestId(), bobs.requestId()))
+        .doesNotHaveDuplicates()
+        .allMatch(each -> DatedIds.millisOf(each) == 1_800_000_000_000L);
+    assertThat(CallerBytes.textsIn(CallerBytes.in(adas.call())))
+        .containsExactly("ada", "roles", "staff");
+    connect().send(get("/v1/requests/" + id, as(bob)));
+    assertThat(backend.kept.take().submissions())
+        .containsExactly(new Submission.Lookup(bobs.requestId()));
+  }
+
+  @Test
+  void aRetryWithANewerTokenIsTheSameCall() throws Exception {
+    Submission.Call first = callOf(ada, "r1");
+    Submission.Call retry = callOf(issuer.sign(issuer.claimsOf("ada")), "r1");
+    Submission.Call bobs = callOf(issuer.sign(issuer.claimsOf("bob")), "r1");
+
+    assertThat(retry.requestId()).isEqualTo(first.requestId());
+    assertThat(CallBytes.identity(retry.call()))
+        .isEqualTo(CallBytes.identity(first.call()))
+        .isNotEqualTo(CallBytes.identity(bobs.call()));
+  }
+
+  @Test
+  void keysRotateAndOutlastTheirIssuer() throws Exception {
+    issuer.rotate();
+    awaitAdmitted(issuer.sign(issuer.claimsOf("ada")));
+    assertThat(statusOf(post(GREET, "[]", as(ada)))).isEqualTo(503);
+
+    issuer.close();
+    String bob = issuer.sign(issuer.claimsOf("bob"));
+    while (!connect().ask(post(GREET, "[]", as(ada))).body().contains("cannot be read")) {
+      Thread.sleep(200);
+    }
+
+    assertThat(statusOf(post(GREET, "[]", as(bob)))).isEqualTo(200);
+  }
+
+  @Test
+  void keysOutlastARestartButNotAChangeOfIssuer() throws Exception {
+    issuer.close();
+    keys.close();
+    follow(issuer.url);
+    assertThat(statusOf(post(GREET, "[]", as(ada)))).isEqualTo(200);
+
+    keys.close();
+    follow(issuer.url + "/another");
+    String token = issuer.sign(issuer.claimsOf("ada").issuer(issuer.url + "/another"));
+    assertThat(statusOf(post(GREET, "[]", as(token)))).isEqualTo(503);
+  }
+
+  @Test
+  void aWorkerThatMayHaveMissedADeployDoesNotRefuseAUser() throws Exception {
+    backend.keepsCallGroups = true;
+    RawClient client = connect();
+    client.send(post("/v1/call/Echo/say", "[\"x\"]", as(ada), "Idempotency-Key: r1"));
+
+    CallGroup lookUp = backend.kept.take();
+    assertThat(lookUp.submissions())
+        .containsExactly(new Submission.Lookup("user-3c9accf4ed3117a84b61d099ca480951"));
+    lookUp.retryRest();
+
+    assertThat(client.read().status()).isEqualTo(503);
+  }
+
+  private void follow(String url) {
+    keys = new IssuerKeys(url, keysFolder);
+    keys.start();
+    tokens.admitUsers(new TokenVerifier(keys, LocalIssuer.AUDIENCE));
+  }
+
+  /** Also checks that the reply names the client's own ID. */
+  private Submission.Call callOf(String token, String id) throws Exception {
+    backend.keepsCallGroups = true;
+    RawClient client = connect();
+    client.send(post(GREET, "[]", as(token), "Idempotency-Key: " + id));
+    CallGroup group = backend.kept.take();
+    Submission.Call call = (Submission.Call) group.submissions().getFirst();
+    EchoBackend.answer(group);
+    assertThat(client.read().json().get("id").asText()).isEqualTo(id);
+    return call;
+  }
+
+  private void awaitAdmitted(String token) throws Exception {
+    while (statusOf(post(GREET, "[]", as(token))) == 503) {
+      Thread.sleep(200);
+    }
+    assertThat(statusOf(post(GREET, "[]", as(token)))).isEqualTo(200);
+  }
+
+  private int statusOf(String request) throws Exception {
+    return connect().ask(request).status();
+  }
+
+  private static String as(String token) {
+    return "Authorization: Bearer " + token;
+  }
+}
