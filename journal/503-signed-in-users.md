@@ -1,12 +1,5 @@
 # Signed-in users
 
-**This is not in the product yet.** [The patch](prototypes/signed-in-users.patch) has the worker, the compiler, the testkit and the manual's section. What it lacks is listed at the end.
-
-```sh
-git apply journal/prototypes/signed-in-users.patch
-mvn -pl runtime/server,sdk/testkit -am test -Dtest='SignInTest,CallerTest'
-```
-
 ## The problem
 
 Any holder of a call token can spend any wallet, and a page shows its token to every visitor. A marketplace that was built from the manual needed a gateway of 127 lines, which checked a JWT, passed the customer by hand, prefixed request IDs and guarded runs and watches.
@@ -23,28 +16,22 @@ A worker with `--oidc-issuer` and `--oidc-audience` takes the issuer's token as 
 | What is a `Caller` in compiled code? | A view of the running request, as `Request.random()` is. Or a value | A value. A stored view would name whoever read it next |
 | How are users' IDs kept apart? | A prefix. Or a hash of the subject and the ID | The hash. A dated ID must stay a UUID to expire, so it keeps its date and gets 74 bits of the hash. Replies name the client's own ID |
 | Whose is a run? | A stored owner. Or its key | Its key. The route hashes the key as it does an ID, so a user can name only runs that have their `Request.id()` as key. Nothing is stored |
-| What may a user do otherwise? | A check in each route. Or a limited token's rights | Those rights, for the marked workflows. A route that nobody thought of then refuses users as it does limited tokens |
+| What may a user do otherwise? | A limited token's rights. Or an access level that each route must ask for | The level. The rights came from the worker's code when the head arrived, so a worker that had missed a deploy said 403, and a retry after a deploy that took a mark away lost its first reply |
+| What is an unmarked workflow to a user? | A 403. Or unknown | Unknown, a 404. That refusal is already doubted across deploys, and it does not show what else exists |
+| Where do keys wait for a restart? | In the log. Or in the worker's folder | The folder. The log would need a protocol, and would serve only a worker with an empty folder while the issuer is down. That one gives a 503, and clients go on to another |
+| When does a remembered token lapse? | With any change of the issuer's keys. Or with its own key | Its own key. Otherwise each rotation verified every open watch's token again, on one thread |
 | Who fetches the keys? | Nimbus's remote source. Or a thread of ours | Ours, since Nimbus's blocks the network thread at an unknown key. Such a token gets a 503, and the keys are read again at most every two seconds. Nimbus does all parsing and checking |
 
-## What was run
+## What a second reading found
 
-- `SignInTest`: nine kinds of wrong token, unmarked workflows, separate IDs, a retry with a newer token, a rotated key and an issuer that is down. It uses the real HTTP server, with a stand-in for the engine.
-- `CallerTest`: plain and compiled, across hops, stored in an entity, and absent in the next request.
-- Once by hand, three real workers with an RS256 issuer: calls, a batch, look-ups, a conflict, another user's run, and a watch that ended with its token. Then the issuer was stopped and a worker killed. The replay ran without the issuer, a retry got its first reply, and a new user was admitted.
+- The compiler took any `true` in a `@Workflow` for `readOnly`, so it refused every marked workflow that wrote.
+- Its checks of `Request` in static initialisers and in conditions did not see `caller()`, which is replaced before they run.
+- A token of another issuer got a 503 for its unknown key, and so was retried for a minute. It now gets a 401.
+- The origin predicts a request's keys from the texts of its call. The subject was not among them, although it is the usual key of the buyer. So every such call was scouted.
+- Each call decoded its token and compared it with every call token twice. A remembered token now costs one look-up.
 
-The rest of the tests were not run on it, no rate was measured, and nobody else has read it.
+## Limits
 
-## What failed
-
-The compiler took any `true` in a `@Workflow` for `readOnly`, so it refused every marked workflow that wrote. The patch mends that.
-
-## What is left
-
-1. **Kestrel and its seat map** do not use it. The page needs a sign-in by redirect, and its test an issuer that offers one.
-2. **The clients take a fixed token,** so a call that outlasts one cannot be retried. Each needs a supplier of tokens.
-3. **Keys are only in memory.** A worker that starts while the issuer is down admits no user. They should be kept in its folder, or in the log.
-4. **`--oidc-issuer` needs a call token,** also under `baton dev`, which was not tried. The testkit's server knows no users.
-5. **Operators see only the hashed ID.** A command should derive it from a subject and an ID.
-6. **The compiler's checks of `Request`** in static initialisers and conditions do not see `caller()`, which is replaced before they run. The run-time checks apply, but have no test.
-7. **A worker that has missed a deploy** answers 403 for a newly marked workflow, where it should first look whether its code is current.
-8. **Claims are personal data in the log,** so `baton purge` and the feed need a look, and so do OpenAPI, the list of promises, the simulators and the promise check.
+- Whoever holds a call token, even a limited one, can compute a user's stored ID and use it up, as they can any other ID that they can guess. The clients' random IDs cannot be guessed.
+- One user can hold as many connections and watches as any client. A proxy must limit that.
+- Watches of two users never share a read, since each call has its caller.
