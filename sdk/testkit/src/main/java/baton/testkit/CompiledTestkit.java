@@ -1,8 +1,10 @@
 package baton.testkit;
 
+import baton.Caller;
 import baton.Entity;
 import baton.RunStatus;
 import baton.World;
+import baton.abi.EntityType;
 import baton.abi.values.RunnerThread;
 import baton.steps.Facts;
 import baton.steps.LogLine;
@@ -10,6 +12,7 @@ import baton.steps.Outcome;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
 import baton.steps.calls.BadCall;
+import baton.steps.calls.CallJson;
 import baton.steps.calls.CallerBytes;
 import baton.steps.calls.Exactness;
 import baton.steps.calls.HiddenIndex;
@@ -19,11 +22,13 @@ import baton.steps.calls.InternalCall;
 import baton.steps.calls.UnorderedArrays;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
+import baton.steps.run.SavedRequest;
 import baton.testkit.state.IndexText;
 import baton.testkit.state.StateText;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -58,6 +63,10 @@ public final class CompiledTestkit extends Testkit {
   /** Null if it was given only a loaded program. */
   private Versions versions;
 
+  // Both are null unless it began with a saved request.
+  private SavedRequest saved;
+  private Program savedProgram;
+
   private Map<byte[], String> textOfStored = Map.of();
   private List<LogLine> logLines = List.of();
   private IntSummaryStatistics messageBytes = new IntSummaryStatistics();
@@ -71,6 +80,62 @@ public final class CompiledTestkit extends Testkit {
   CompiledTestkit(byte[] jar, Mode mode) {
     this(WorkerDefaults.during(() -> Programs.load(jar)), mode);
     versions = new Versions(jar);
+  }
+
+  /** It holds what that request saw, under the code that ran it. */
+  static CompiledTestkit before(SavedRequest saved) {
+    CompiledTestkit kit = new CompiledTestkit(saved.jar(), Mode.REMOTE);
+    kit.saved = saved;
+    kit.savedProgram = kit.program;
+    kit.moveTo(saved.facts());
+    Program.KindReader kinds = kit.program.newLiveKindReader();
+    for (SavedRequest.Seen seen : saved.entities()) {
+      EntityType type =
+          kit.program.entityTypes().stream()
+              .filter(each -> each.name().equals(seen.typeName()))
+              .findAny()
+              .orElseThrow();
+      kit.cluster.stored().put(new EntityName(type, seen.key()), seen.stored());
+      kit.versions.noteStored(
+          onDeepStack(() -> kinds.kindsIn(seen.typeName(), seen.key(), seen.stored())));
+    }
+    return kit;
+  }
+
+  @Override
+  public Reply runSaved() {
+    if (saved == null) {
+      return super.runSaved();
+    }
+    // Other code may give an argument another type, so it reads the call anew from its JSON.
+    if (program != savedProgram && !InternalCall.isInternal(saved.call())) {
+      CallJson json = CallJson.of(saved.call());
+      String[] classAndMethod = savedProgram.workflowOf(saved.call()).split("\\.", 2);
+      return run(
+          saved.requestId(),
+          saved.facts(),
+          new Call(
+              classAndMethod[0],
+              json.key(),
+              classAndMethod[1],
+              json.arguments(),
+              callerIn(saved.call())));
+    }
+    return onDeepStack(
+        () -> run(new EncodedRequest(saved.requestId(), saved.facts(), saved.call()), false));
+  }
+
+  /** Null unless a signed-in user sent the call. */
+  private static Caller callerIn(byte[] call) {
+    if (!(CallerBytes.in(call) instanceof byte[] caller)) {
+      return null;
+    }
+    String[] texts = CallerBytes.textsIn(caller);
+    Map<String, List<String>> claims = new HashMap<>();
+    for (int i = 1; i < texts.length; i += 2) {
+      claims.computeIfAbsent(texts[i], _ -> new ArrayList<>()).add(texts[i + 1]);
+    }
+    return new Caller(texts[0], claims);
   }
 
   @Override

@@ -12,7 +12,10 @@ import baton.steps.calls.InternalCall;
 import baton.steps.calls.UnorderedArrays;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
+import baton.steps.run.SavedRequest;
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +53,29 @@ public abstract class Testkit {
   /** Compiles and runs the application that this class belongs to, with the test's class path. */
   public static Testkit compiled(Class<?> anyOfItsClasses) {
     return new CompiledTestkit(jarOf(applicationOf(anyOfItsClasses)), Mode.REMOTE);
+  }
+
+  /**
+   * Holds the entities that a request saw, and the code that ran it, from a file of {@code baton
+   * replay --save}. {@link #deploy} the present code to see what that makes of the request.
+   */
+  public static Testkit before(Path savedRequest) {
+    try {
+      return CompiledTestkit.before(SavedRequest.from(Files.readAllBytes(savedRequest)));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Runs that saved request, with its own ID, time and random numbers. */
+  public Reply runSaved() {
+    throw new UnsupportedOperationException("only Testkit.before(file) has a request to replay");
+  }
+
+  /** Later transactions follow that one. */
+  final void moveTo(Facts facts) {
+    position = facts.position();
+    time = Instant.ofEpochMilli(facts.timeMillis());
   }
 
   private static Application applicationOf(Class<?> type) {

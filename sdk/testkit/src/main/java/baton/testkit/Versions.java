@@ -29,6 +29,10 @@ final class Versions {
     this.jar = jar;
   }
 
+  void noteStored(BitSet kinds) {
+    storedKinds.or(kinds);
+  }
+
   boolean isMigrating(Program present) {
     storedKinds.or(present.storedKinds());
     return Compatibility.isMigrating(new JarLoader(jar), storedKinds);

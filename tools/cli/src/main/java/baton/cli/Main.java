@@ -7,7 +7,9 @@ import baton.cli.compile.ExplainCommand;
 import baton.cli.data.BackupCommand;
 import baton.cli.data.DeleteTopicCommand;
 import baton.cli.data.ExportCommand;
+import baton.cli.data.HistoryCommand;
 import baton.cli.data.InitCommand;
+import baton.cli.data.ReplayCommand;
 import baton.cli.data.RestoreCommand;
 import baton.cli.project.NewCommand;
 import baton.cli.remote.AnswerCommand;
@@ -66,6 +68,8 @@ public final class Main {
     CancelCommand.class,
     ListCommand.class,
     FeedCommand.class,
+    HistoryCommand.class,
+    ReplayCommand.class,
     ExportCommand.class,
     BackupCommand.class,
     RestoreCommand.class,

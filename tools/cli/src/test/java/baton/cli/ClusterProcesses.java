@@ -2,6 +2,7 @@ package baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,8 +36,27 @@ final class ClusterProcesses extends WorkerEndpoint {
   /** Starts only the log nodes, and returns their addresses. */
   String startLog() throws IOException {
     up("--log-only");
+    return log();
+  }
+
+  /** The addresses of the log nodes. */
+  String log() throws IOException {
     return String.join(
         ",", JSON.readTree(folder.resolve("cluster.json").toFile()).findValuesAsText("address"));
+  }
+
+  /** As a crash would. */
+  void kill(String name) throws IOException {
+    for (JsonNode node :
+        JSON.readTree(folder.resolve("cluster.json").toFile()).findParents("pid")) {
+      if (node.path("name").asText().equals(name)) {
+        ProcessHandle process = ProcessHandle.of(node.path("pid").asLong()).orElseThrow();
+        process.destroyForcibly();
+        process.onExit().join();
+        return;
+      }
+    }
+    throw new IllegalArgumentException("no node is named " + name);
   }
 
   @Override

@@ -85,7 +85,7 @@ record RestorePoint(
     return base.map(BackupListing.Base::number).orElse(0L);
   }
 
-  private static Optional<List<BackupListing.Segment>> chain(
+  static Optional<List<BackupListing.Segment>> chain(
       BackupListing listing, long afterNumber, long lastNumber) {
     List<BackupListing.Segment> chain = new ArrayList<>();
     long reached = afterNumber;

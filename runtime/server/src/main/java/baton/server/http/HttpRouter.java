@@ -237,6 +237,10 @@ final class HttpRouter {
             "v1/admin/runs/*",
             OPERATORS,
             (exchange, path) -> feed.countRuns(exchange, path.get(3))),
+        get(
+            "v1/admin/history/*",
+            OPERATORS,
+            (exchange, path) -> feed.history(exchange, path.get(3))),
         get("v1/admin/feed", FEED_READERS_AND_OPERATORS, (exchange, _) -> feed.feed(exchange)),
         get(
             "v1/openapi.json",

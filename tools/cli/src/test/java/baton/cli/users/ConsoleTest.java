@@ -72,6 +72,8 @@ class ConsoleTest {
     await("#hottest", "Account/<img src=x");
     browser.executeScript("document.querySelector('#hottest button').click()");
     await("#state", "Account/<img src=x.*\"cents\": 9223372036854775806");
+    browser.findElement(By.name("changes")).click();
+    await("#state", "\"reach\": \"This reaches back");
     browser.executeScript("document.querySelector('#list').requestSubmit()");
     await("#keys", "<img src=x");
     browser.executeScript("document.querySelector('#pending').requestSubmit()");

@@ -1,9 +1,12 @@
 package baton.server.http.admin;
 
+import baton.abi.values.RunnerThread;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.state.Partitions;
+import baton.engine.state.StateKey;
 import baton.server.archive.LogHead;
+import baton.server.archive.LogPast;
 import baton.server.archive.LogReader;
 import baton.server.archive.LogTrimmed;
 import baton.server.archive.Mark;
@@ -11,6 +14,9 @@ import baton.server.archive.RetainedSnapshots;
 import baton.server.feed.Feed;
 import baton.server.feed.KeyPages;
 import baton.server.feed.LargeValues;
+import baton.server.history.Allowance;
+import baton.server.history.HistoryPage;
+import baton.server.history.HistoryRefused;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.CallRoutes;
 import baton.server.http.exchange.BodyStream;
@@ -41,8 +47,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The feed, pages of keys, and counts of runs. All read the log, on a thread for each request.
- * Their number is bounded by the heap, and they share nothing with calls.
+ * The feed, pages of keys, counts of runs, and histories. All read the log, on a thread for each
+ * request. Their number is bounded by the heap, and they share nothing with calls.
  */
 public final class FeedRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(FeedRoutes.class);
@@ -59,6 +65,7 @@ public final class FeedRoutes {
   private final Semaphore feedThreads =
       new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_A_READER, 4, 64));
   private final Semaphore listThreads = new Semaphore(MAX_LISTINGS);
+  private final Semaphore historyThreads = new Semaphore(1);
   private final LargeValues largeValues = new LargeValues(Runtime.getRuntime().maxMemory());
   private final Set<Reader> readers = ConcurrentHashMap.newKeySet();
   private final LongAdder sentBytes = new LongAdder();
@@ -180,6 +187,23 @@ public final class FeedRoutes {
         });
   }
 
+  /** The latest requests that changed an entity. It runs the application's code, one at a time. */
+  public void history(HttpExchange exchange, String className) {
+    AdminRoutes.typeNamed(calls.program(), className);
+    String key =
+        new Query(exchange.head.uri(), "key")
+            .text("key")
+            .orElseThrow(() -> Refusal.malformed("name the entity with ?key="));
+    start(
+        exchange,
+        historyThreads,
+        log -> {
+          byte[] page =
+              HistoryPage.of(new LogPast(log), new StateKey(className, key), Allowance.ofAWorker());
+          exchange.respondLater(() -> Response.json(page));
+        });
+  }
+
   /** Its snapshot has all that was acknowledged before this call. */
   private static LogHead freshHead(LogReader log) {
     return log.awaitSnapshot().orElseThrow(() -> unavailable("the cluster takes no snapshots"));
@@ -189,10 +213,9 @@ public final class FeedRoutes {
     if (!threads.tryAcquire()) {
       throw unavailable("this worker has as many readers as it takes");
     }
-    Thread.ofPlatform()
-        .name("log-reader")
-        .daemon()
-        .start(
+    Thread reader =
+        new RunnerThread(
+            "log-reader",
             () -> {
               try {
                 work.accept(backend.admin().logReader());
@@ -203,12 +226,15 @@ public final class FeedRoutes {
                 threads.release();
               }
             });
+    reader.setDaemon(true);
+    reader.start();
   }
 
   private static RuntimeException explain(RuntimeException failure, boolean isFeed) {
     return switch (failure) {
       case LogTrimmed trimmed when isFeed ->
           new Refusal(Refusal.Kind.TRIMMED, trimmed.getMessage() + "; start again from an export");
+      case HistoryRefused refused -> new Refusal(Refusal.Kind.CONFLICT, refused.getMessage());
       case LogTrimmed _, LogUnavailable _ -> unavailable(failure.getMessage());
       default -> failure;
     };

@@ -1,6 +1,6 @@
 // The forms: an object by its name, a request by its ID, and the timers and effects that are pending.
 
-import {get, getWith, indent} from './api.js';
+import {get, getSlowly, getWith, indent} from './api.js';
 import {byId, html, replaceOptions, showWaiting} from './dom.js';
 
 const objectForm = byId('inspect');
@@ -39,7 +39,10 @@ export function inspect(name) {
 objectForm.onsubmit = event => {
   event.preventDefault();
   const {className, key} = objectForm.elements;
-  show(byId('state'), getWith({key: key.value}, 'v1', 'admin', 'entities', className.value, ''));
+  const asked = event.submitter?.name === 'changes'
+    ? getSlowly({key: key.value}, 'v1', 'admin', 'history', className.value)
+    : getWith({key: key.value}, 'v1', 'admin', 'entities', className.value, '');
+  show(byId('state'), asked);
 };
 
 requestForm.onsubmit = event => {
