@@ -17,6 +17,7 @@ import baton.engine.scheduler.wire.Envelope;
 import baton.engine.scheduler.wire.Topology;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
+import baton.engine.state.Partitioner;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -113,7 +114,7 @@ final class ThreadedActors implements AutoCloseable {
   private void addShard(int address) {
     ActorThread thread = newThread("shard " + address);
     Map<ByteBuffer, byte[]> store = new ConcurrentHashMap<>();
-    Overlay overlay = new Overlay(key -> store.get(ByteBuffer.wrap(key)));
+    Overlay overlay = new Overlay(key -> store.get(ByteBuffer.wrap(key)), Partitioner.UNKEYED);
     Shard shard = new Shard(context, address, overlay, new PendingIndex(overlay), CrashMarker.NONE);
     counted.add(new Counted(thread, shard.counters()));
     List<Envelope> inbox = new ArrayList<>();

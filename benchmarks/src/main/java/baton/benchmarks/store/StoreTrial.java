@@ -6,6 +6,7 @@ import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.PackedDelta;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import baton.server.disk.HashDisk;
@@ -95,7 +96,7 @@ public final class StoreTrial implements Callable<Integer> {
     long memoryBytes = Runtime.getRuntime().maxMemory() / 4;
     owner = HashDisk.open(folder.resolve("owner"), memoryBytes);
     standby = isAlone ? null : HashDisk.open(folder.resolve("standby"), memoryBytes);
-    overlay = new Overlay(owner);
+    overlay = new Overlay(owner, Partitioner.UNKEYED);
     sales = new Sales(buyerCount, keepSeconds > 0);
     all.set(0, Partitions.COUNT);
     long start = System.nanoTime();

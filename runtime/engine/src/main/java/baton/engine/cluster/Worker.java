@@ -36,6 +36,7 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.PacketEncoding;
 import baton.engine.cluster.wire.PeerMessage;
 import baton.engine.cluster.wire.PeerSender;
+import baton.engine.state.Partitioner;
 import baton.steps.bytes.MalformedBytes;
 import baton.steps.calls.Catalogue;
 import java.util.ArrayList;
@@ -319,6 +320,11 @@ public final class Worker {
   /** Empty outside a generation. */
   public Optional<Roster> roster() {
     return roles.generation().map(Generation::roster);
+  }
+
+  /** That of its cluster. It is present whenever {@link #roster} is. */
+  public Optional<Partitioner> partitioner() {
+    return roles.generation().map(own -> own.memberRole().latestSnapshot().partitioner());
   }
 
   /** Its own settings, with the values of its latest leader for those that must agree. */

@@ -49,6 +49,10 @@ public final class PendingIndex {
     return overlay.read(name);
   }
 
+  public int partitionOf(StateKey name) {
+    return overlay.partitionOf(name);
+  }
+
   public void update(StateKey name, PendingSummary before, PendingSummary after) {
     move(timers, name, before.dueMillis(), after.dueMillis());
     move(senders, name, before.oldestSendMillis(), after.oldestSendMillis());

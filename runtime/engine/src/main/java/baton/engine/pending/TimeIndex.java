@@ -1,6 +1,7 @@
 package baton.engine.pending;
 
 import baton.engine.state.Overlay;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import baton.steps.bytes.ByteReader;
@@ -71,8 +72,8 @@ public final class TimeIndex {
   }
 
   /**
-   * A key's partition depends on the key alone, so each partition's nodes use one that hashes
-   * there.
+   * The {@linkplain StateKey#partition partition} of a node depends on its key alone, so each
+   * partition's nodes use one that hashes there.
    */
   private static final class KeysByPartition {
     static final String[] KEYS = new String[Partitions.COUNT];
@@ -80,8 +81,9 @@ public final class TimeIndex {
     static {
       for (int candidate = 0, found = 0; found < KEYS.length; candidate++) {
         String key = Integer.toString(candidate, Character.MAX_RADIX);
-        if (KEYS[Partitions.of(key)] == null) {
-          KEYS[Partitions.of(key)] = key;
+        int partition = Partitioner.UNKEYED.partitionOf(key);
+        if (KEYS[partition] == null) {
+          KEYS[partition] = key;
           found++;
         }
       }
@@ -141,7 +143,7 @@ public final class TimeIndex {
   }
 
   void add(StateKey entity, long timeMillis) {
-    int partition = Partitions.of(entity.key());
+    int partition = overlay.partitionOf(entity);
     long rank = rankOf(entity, timeMillis);
     byte[] entry = encode(entity, rank);
     Root root = root(partition);
@@ -175,7 +177,7 @@ public final class TimeIndex {
   }
 
   void remove(StateKey entity, long timeMillis) {
-    int partition = Partitions.of(entity.key());
+    int partition = overlay.partitionOf(entity);
     long rank = rankOf(entity, timeMillis);
     byte[] entry = encode(entity, rank);
     Root root = root(partition);

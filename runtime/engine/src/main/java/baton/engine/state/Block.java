@@ -13,8 +13,9 @@ import java.util.List;
  * all keep those bytes. Reading one key decompresses the whole block.
  *
  * <p>Zstandard spends two or three bytes on each repeated string, and random bytes make it compress
- * the rest worse. So partition numbers and repeated names are removed first, and the random hashes
- * with which request records begin are stored uncompressed, before the Zstandard frame.
+ * the rest worse. So repeated names are removed first, and so is each partition number that follows
+ * from its name. The other partition numbers, and the hashes with which request records begin, are
+ * random. They are stored uncompressed, before the Zstandard frame.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Block(byte[] compressed, List<Change> changes) {
@@ -30,10 +31,13 @@ public record Block(byte[] compressed, List<Change> changes) {
   private static final int FINGERPRINTED = 4;
   private static final int FLAG_BITS = 3;
 
+  /** Added to the length of a name whose partition is stored. It needs cluster version 17. */
+  private static final int WITH_PARTITION = 0x80;
+
   /** Throws {@link MalformedBytes} at anything that {@link #pack} did not make. */
   public static Block decode(byte[] compressed, Compressor compressor) {
     ByteReader parts = new ByteReader(compressed);
-    ByteReader fingerprints = new ByteReader(parts.readBytes());
+    ByteReader hashes = new ByteReader(parts.readBytes());
     ByteReader in = new ByteReader(compressor.expand(parts));
     ByteWriter out = new ByteWriter(in.remaining() + in.remaining() / 2);
     int nameStart = 0;
@@ -49,9 +53,13 @@ public record Block(byte[] compressed, List<Change> changes) {
       int typeLength = in.readCount();
       int typeStart = in.skip(typeLength);
       if ((flags & SAME_NAME) == 0) {
-        nameLength = in.readByte();
+        int header = in.readByte();
+        nameLength = header & ~WITH_PARTITION;
         nameStart = in.skip(nameLength);
-        partition = Partitions.of(in.array(), nameStart, nameLength);
+        partition =
+            header == nameLength
+                ? Partitioner.unkeyed(in.array(), nameStart, nameLength)
+                : hashes.readByte() << 8 | hashes.readByte();
       }
       int valueLength = in.readBelow(Integer.MAX_VALUE);
       int start = out.size();
@@ -64,7 +72,7 @@ public record Block(byte[] compressed, List<Change> changes) {
       out.writeByte(nameLength << 1).writeRaw(in.array(), nameStart, nameLength);
       int valueStart = out.size();
       if ((flags & FINGERPRINTED) != 0) {
-        out.writeLong(fingerprints.readLong());
+        out.writeLong(hashes.readLong());
       }
       NameReferences.read(in, flags >>> FLAG_BITS, in.array(), nameStart, nameLength, out);
       int rest = valueLength - (out.size() - valueStart);
@@ -97,11 +105,11 @@ public record Block(byte[] compressed, List<Change> changes) {
 
   /** Shortens each change as it comes, while it is in the processor's cache. */
   public static final class Builder {
-    private record Draft(ByteWriter plain, ByteWriter fingerprints, int changeCount) {}
+    private record Draft(ByteWriter plain, ByteWriter hashes, int changeCount) {}
 
     private final List<Draft> drafts = new ArrayList<>();
     private ByteWriter plain = new ByteWriter(0);
-    private ByteWriter fingerprints = new ByteWriter(0);
+    private ByteWriter hashes = new ByteWriter(0);
     private int changeCount;
 
     /** The last change of the open block that was shortened, or null. */
@@ -115,7 +123,7 @@ public record Block(byte[] compressed, List<Change> changes) {
       if (change.isDeletion() || !change.hasShortName()) {
         change.writeAsCold(plain.writeByte(VERBATIM));
       } else {
-        writeShortened(change, named, plain, fingerprints);
+        writeShortened(change, named, plain, hashes);
         named = change;
       }
     }
@@ -127,7 +135,7 @@ public record Block(byte[] compressed, List<Change> changes) {
       }
       List<Packed> blocks = new ArrayList<>();
       for (Draft draft : drafts) {
-        ByteWriter hashes = draft.fingerprints();
+        ByteWriter hashes = draft.hashes();
         byte[] frame = compressor.compress(draft.plain());
         ByteWriter out = new ByteWriter(Long.BYTES * 2 + hashes.size() + frame.length);
         out.writeUnsigned(hashes.size()).writeRaw(hashes.array(), 0, hashes.size());
@@ -139,9 +147,9 @@ public record Block(byte[] compressed, List<Change> changes) {
     }
 
     private void endBlock(int nextCapacityBytes) {
-      drafts.add(new Draft(plain, fingerprints, changeCount));
+      drafts.add(new Draft(plain, hashes, changeCount));
       plain = new ByteWriter(nextCapacityBytes);
-      fingerprints = new ByteWriter(nextCapacityBytes / 16);
+      hashes = new ByteWriter(nextCapacityBytes / 16);
       changeCount = 0;
       named = null;
     }
@@ -156,6 +164,7 @@ public record Block(byte[] compressed, List<Change> changes) {
 
   private static boolean hasNameOf(Change change, Change other) {
     return other != null
+        && change.partition() == other.partition()
         && Arrays.equals(
             change.array(),
             change.nameStart(),
@@ -167,7 +176,7 @@ public record Block(byte[] compressed, List<Change> changes) {
 
   /** The previous change that was shortened is null at the start of a block. */
   private static void writeShortened(
-      Change change, Change previous, ByteWriter out, ByteWriter fingerprints) {
+      Change change, Change previous, ByteWriter out, ByteWriter hashes) {
     byte[] bytes = change.array();
     int nameStart = change.nameStart();
     int typeLength = nameStart - change.typeStart();
@@ -179,14 +188,20 @@ public record Block(byte[] compressed, List<Change> changes) {
       flags |= SAME_NAME;
     } else {
       int nameLength = change.valueStart() - nameStart - 1;
-      out.writeByte(nameLength).writeRaw(bytes, nameStart + 1, nameLength);
+      if (change.hasUnkeyedPartition()) {
+        out.writeByte(nameLength);
+      } else {
+        out.writeByte(WITH_PARTITION | nameLength);
+        hashes.writeByte(change.partition() >> 8).writeByte(change.partition());
+      }
+      out.writeRaw(bytes, nameStart + 1, nameLength);
     }
     out.writeUnsigned(valueLength);
     int skippedBytes = 0;
     if (change.isRequest() && valueLength >= FINGERPRINT_BYTES) {
       flags |= FINGERPRINTED;
       skippedBytes = FINGERPRINT_BYTES;
-      fingerprints.writeRaw(bytes, change.valueStart(), FINGERPRINT_BYTES);
+      hashes.writeRaw(bytes, change.valueStart(), FINGERPRINT_BYTES);
     }
     int references = NameReferences.write(change, skippedBytes, out);
     out.array()[flagsAt] = (byte) (references << FLAG_BITS | flags);

@@ -176,7 +176,13 @@ public final class Change {
   // These are for the encodings that leave out parts of a change.
 
   boolean hasShortName() {
-    return StateKey.hasShortName(bytes, keyStart, valueStart);
+    return partition() < Partitions.COUNT && StateKey.hasShortName(bytes, keyStart, valueStart);
+  }
+
+  /** Whether its short name gives its partition without a secret, so that it can be left out. */
+  boolean hasUnkeyedPartition() {
+    int first = nameStart() + 1;
+    return Partitioner.unkeyed(bytes, first, valueStart - first) == partition();
   }
 
   byte[] array() {

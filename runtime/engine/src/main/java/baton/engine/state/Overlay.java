@@ -17,6 +17,7 @@ public final class Overlay {
   private static final int KEYS_IN_A_GROUP = 64;
 
   private final Store store;
+  private final Partitioner partitioner;
   private final long seed;
   private OverlayLayer[] layersNewestFirst = {new OverlayLayer(0)};
   private long openBytes;
@@ -26,14 +27,19 @@ public final class Overlay {
   @SuppressWarnings("unused")
   private long prefetched;
 
-  public Overlay(Store store) {
+  public Overlay(Store store, Partitioner partitioner) {
     this.store = store;
+    this.partitioner = partitioner;
     seed = store.hashSeed();
+  }
+
+  public int partitionOf(StateKey key) {
+    return key.partition(partitioner);
   }
 
   /** For a caller that reads a key and then writes it, so that it is encoded only once. */
   public HashedKey hash(StateKey key) {
-    return HashedKey.of(key.encode(), seed);
+    return HashedKey.of(key.encode(partitioner), seed);
   }
 
   public void write(StateKey key, byte[] value) {

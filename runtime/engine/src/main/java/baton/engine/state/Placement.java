@@ -5,6 +5,7 @@ import java.util.stream.IntStream;
 
 /** Which worker owns each partition. The workers of a generation are numbered from zero. */
 public final class Placement {
+  private final Partitioner partitioner;
   private final int workerCount;
 
   /** The logarithm of the bits that an owner takes, so that none spans two words. */
@@ -15,7 +16,8 @@ public final class Placement {
    */
   private final long[] owners;
 
-  public Placement(int workerCount, IntUnaryOperator ownerOfPartition) {
+  public Placement(Partitioner partitioner, int workerCount, IntUnaryOperator ownerOfPartition) {
+    this.partitioner = partitioner;
     this.workerCount = workerCount;
     int[] numbers = IntStream.range(0, Partitions.COUNT).map(ownerOfPartition).toArray();
     int allBits = IntStream.of(numbers).reduce(1, (first, second) -> first | second);
@@ -28,8 +30,9 @@ public final class Placement {
     }
   }
 
+  /** For tests and benchmarks, which have no cluster to take a partitioner from. */
   public static Placement even(int workerCount) {
-    return new Placement(workerCount, partition -> partition % workerCount);
+    return new Placement(Partitioner.UNKEYED, workerCount, partition -> partition % workerCount);
   }
 
   public int workerCount() {
@@ -37,7 +40,7 @@ public final class Placement {
   }
 
   public int ownerOf(String key) {
-    int bit = Partitions.of(key) << widthBits;
+    int bit = partitioner.partitionOf(key) << widthBits;
     return (int) (owners[bit / Long.SIZE] >>> bit & ((1L << (1 << widthBits)) - 1));
   }
 }

@@ -10,7 +10,7 @@ import java.util.BitSet;
  * bytes of the name and value, of one example, and others are encoded by how they differ from that.
  * Unlike those in a {@link Block}, each can still be read alone.
  *
- * <p>The encoding leaves out the type and the partition, which follows from the name. It is the
+ * <p>The encoding leaves out the type. It is the partition, unless that follows from the name, the
  * lengths of the shared prefix and the rest of the name, that rest, a byte with the number of
  * {@link NameReferences} and the length of the shared prefix of the value, and then the rest of the
  * value.
@@ -24,19 +24,21 @@ public final class PrefixTemplate {
   private final byte[] type;
   private final byte[] name;
   private final byte[] value;
+  private final boolean storesPartitions;
 
   /** The hash of each prefix of the name. */
   private final int[] nameHashes = new int[LONGEST_NAME_PREFIX + 1];
 
   /** The example must {@linkplain #canEncode qualify}. */
   public PrefixTemplate(Change example) {
+    storesPartitions = !example.hasUnkeyedPartition();
     byte[] bytes = example.array();
     int nameStart = example.nameStart();
     type = Arrays.copyOfRange(bytes, example.typeStart(), nameStart);
     name = prefix(bytes, nameStart + 1, example.valueStart(), LONGEST_NAME_PREFIX);
     value = prefix(bytes, example.valueStart(), example.end(), LONGEST_VALUE_PREFIX);
     for (int length = 0; length <= name.length; length++) {
-      nameHashes[length] = Partitions.extendHash(0, name, 0, length);
+      nameHashes[length] = Partitioner.extendHash(0, name, 0, length);
     }
   }
 
@@ -45,13 +47,23 @@ public final class PrefixTemplate {
     return !change.isDeletion() && !change.isCold() && change.hasShortName();
   }
 
-  public boolean hasTypeOf(Change change) {
-    return change.nameStart() - change.typeStart() == type.length
-        && startsWith(change.array(), change.typeStart(), type, type.length);
+  /** Whether it encodes partitions, which releases before 0.4.0 cannot read. */
+  public boolean storesPartitions() {
+    return storesPartitions;
   }
 
-  /** The change must qualify, and have this type. Its encoding is always shorter than itself. */
+  /** Whether this one can encode a change that qualifies. */
+  public boolean fits(Change change) {
+    return change.nameStart() - change.typeStart() == type.length
+        && startsWith(change.array(), change.typeStart(), type, type.length)
+        && (storesPartitions || change.hasUnkeyedPartition());
+  }
+
+  /** The change must qualify, and fit. Its encoding is always shorter than itself. */
   public void write(Change change, ByteWriter out) {
+    if (storesPartitions) {
+      out.writeByte(change.partition() >> 8).writeByte(change.partition());
+    }
     byte[] bytes = change.array();
     int nameStart = change.nameStart() + 1;
     int shared = sharedBytes(name, bytes, nameStart, change.valueStart());
@@ -68,12 +80,16 @@ public final class PrefixTemplate {
    * belongs to none of the wanted partitions, it stops early and returns null.
    */
   public Change read(ByteReader in, BitSet wanted, ByteWriter out) {
+    int stored = storesPartitions ? in.readByte() << 8 | in.readByte() : 0;
     int lengths = (int) in.readUnsigned();
     int shared = lengths & LONGEST_NAME_PREFIX;
     int rest = lengths >>> NAME_PREFIX_BITS;
     int restStart = in.skip(rest);
     int partition =
-        Partitions.ofHash(Partitions.extendHash(nameHashes[shared], in.array(), restStart, rest));
+        storesPartitions
+            ? stored
+            : Partitioner.unkeyed(
+                Partitioner.extendHash(nameHashes[shared], in.array(), restStart, rest));
     if (!wanted.get(partition)) {
       return null;
     }
@@ -95,6 +111,7 @@ public final class PrefixTemplate {
    * that key, whose partition it takes on trust.
    */
   public byte[] readValueOf(byte[] key, ByteReader in) {
+    in.skip(storesPartitions ? StateKey.PARTITION_BYTES : 0);
     int lengths = (int) in.readUnsigned();
     int shared = lengths & LONGEST_NAME_PREFIX;
     int rest = lengths >>> NAME_PREFIX_BITS;

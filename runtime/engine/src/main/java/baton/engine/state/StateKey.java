@@ -37,9 +37,14 @@ public record StateKey(String typeName, String key) implements Comparable<StateK
     return !isRequest() && !isIndex();
   }
 
+  /** Baton chooses the keys of its indexes for their partitions, so those need no secret. */
+  public int partition(Partitioner partitioner) {
+    return (isIndex() ? Partitioner.UNKEYED : partitioner).partitionOf(key);
+  }
+
   /** The key of a {@link Change}: the partition, and then both strings as a ByteWriter has them. */
-  public byte[] encode() {
-    int partition = Partitions.of(key);
+  public byte[] encode(Partitioner partitioner) {
+    int partition = partition(partitioner);
     if (isShortLatin1(typeName) && isShortLatin1(key)) {
       return encodeShort(partition);
     }
@@ -84,14 +89,11 @@ public record StateKey(String typeName, String key) implements Comparable<StateK
     return ((sample + (bytes[last] << 24)) * 0x9E3779B9 >>> 16) % Change.TYPE_SUMMARIES;
   }
 
-  /** Whether the name takes one byte for its length, is in Latin-1, and gives the partition. */
+  /** Whether the name takes one byte for its length, and is in Latin-1. */
   static boolean hasShortName(byte[] bytes, int from, int to) {
     int at = nameStart(bytes, from, to);
     int length = to - at - 1;
-    return length >= 0
-        && bytes[at] == length << 1
-        && Partitions.of(bytes, at + 1, length)
-            == ((bytes[from] & 0xFF) << 8 | (bytes[from + 1] & 0xFF));
+    return length >= 0 && bytes[at] == length << 1;
   }
 
   static long dateMillisOf(byte[] bytes, int from, int to) {

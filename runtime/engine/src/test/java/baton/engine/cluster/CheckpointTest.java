@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.cluster.control.Checkpoint;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.state.Partitioner;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,7 @@ class CheckpointTest {
 
   @Test
   void theOldestIsJustOverAPeriodOldAndTheyStayFew() {
-    Snapshot latest = Snapshot.first(1, 0);
+    Snapshot latest = Snapshot.first(1, 0, Partitioner.UNKEYED);
     for (long second = 1; second < 1_000; second++) {
       latest = next(latest, Checkpoint.after(latest, 1_000 * second, KEEP_MILLIS));
 
@@ -42,6 +43,7 @@ class CheckpointTest {
         0,
         last.storedKinds(),
         checkpoints,
-        0);
+        0,
+        Partitioner.UNKEYED);
   }
 }

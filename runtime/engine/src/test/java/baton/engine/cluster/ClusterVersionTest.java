@@ -15,6 +15,7 @@ import baton.engine.cluster.support.DeferredEvents;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.PeerSender;
+import baton.engine.state.Partitioner;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -92,7 +93,7 @@ class ClusterVersionTest {
       if (isAskedToRaise) {
         reconfigurator.raiseVersion();
       }
-      reconfigurator.tick(Snapshot.first(1, 0), 0);
+      reconfigurator.tick(Snapshot.first(1, 0, Partitioner.UNKEYED), 0);
     }
     return reconfigurator.readyPlan();
   }

@@ -23,6 +23,7 @@ import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
+import baton.engine.state.Partitioner;
 import baton.steps.bytes.ByteWriter;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -35,7 +36,10 @@ class ControlLogTest {
   private final MemoryLog log = new MemoryLog();
   private final long generation = new Claim(ControlLogState.NO_GENERATION, member(0)).appendTo(log);
   private final long founded =
-      link(generation, Samples.roster(generation, 2), Snapshot.first(9, generation));
+      link(
+          generation,
+          Samples.roster(generation, 2),
+          Snapshot.first(9, generation, Partitioner.UNKEYED));
 
   @Test
   void theFirstOfTwoClaimsWins() {
@@ -81,7 +85,7 @@ class ControlLogTest {
   void aTrimmedLogIsReadFromARecordThatALaterOneVouchesFor() {
     long mark = link(founded, manifest(0, 5));
     long stray = link(founded, manifest(0, 5));
-    Snapshot first = Snapshot.first(9, generation);
+    Snapshot first = Snapshot.first(9, generation, Partitioner.UNKEYED);
     Snapshot next =
         new Snapshot(
             9,
@@ -99,7 +103,8 @@ class ControlLogTest {
             0,
             first.storedKinds(),
             List.of(),
-            0);
+            0,
+            Partitioner.UNKEYED);
     long committed = link(mark, Samples.roster(generation, 2), next);
     link(committed, manifest(5, 9));
 
@@ -132,7 +137,7 @@ class ControlLogTest {
   }
 
   private Snapshot snapshotAt(long position, long offset) {
-    Snapshot first = Snapshot.first(9, generation);
+    Snapshot first = Snapshot.first(9, generation, Partitioner.UNKEYED);
     return new Snapshot(
         9,
         9,
@@ -149,7 +154,8 @@ class ControlLogTest {
         0,
         first.storedKinds(),
         List.of(),
-        0);
+        0,
+        Partitioner.UNKEYED);
   }
 
   @Test

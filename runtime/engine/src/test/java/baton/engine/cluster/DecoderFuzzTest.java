@@ -23,6 +23,7 @@ import baton.engine.cluster.wire.HeartbeatResponder;
 import baton.engine.cluster.wire.Message;
 import baton.engine.cluster.wire.PeerMessage;
 import baton.engine.state.Change;
+import baton.engine.state.Partitioner;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
 import java.util.Arrays;
@@ -66,7 +67,7 @@ class DecoderFuzzTest {
             new PeerMessage.EnterGeneration(
                 Samples.roster(3, 2),
                 new AgreedSettings(List.of(new AgreedSettings.Value("a", "1"))),
-                Snapshot.first(9, 3)));
+                Snapshot.first(9, 3, Partitioner.UNKEYED)));
     fuzz(
         Stream.concat(numbered, others).map(PeerMessage.CODEC::encode).toList(),
         bytes -> {
@@ -127,7 +128,7 @@ class DecoderFuzzTest {
             new ControlRecord.LeaderProbe(),
             new ControlRecord.LeaderAppend(3, 4, List.of(Samples.manifest(5, 9))),
             new ControlRecord.LeaderAppend(
-                3, 4, List.of(Samples.roster(3, 2), Snapshot.first(9, 3))));
+                3, 4, List.of(Samples.roster(3, 2), Snapshot.first(9, 3, Partitioner.UNKEYED))));
     fuzz(records.map(ControlRecord.CODEC::encode).toList(), ControlRecord.CODEC::decode);
   }
 
@@ -157,7 +158,8 @@ class DecoderFuzzTest {
     fuzz(
         List.of(
             SnapshotIndex.CODEC.encode(
-                new SnapshotIndex(4, Snapshot.first(7, 0), PARTS, Samples.BLOB_REF))),
+                new SnapshotIndex(
+                    4, Snapshot.first(7, 0, Partitioner.UNKEYED), PARTS, Samples.BLOB_REF))),
         SnapshotIndex.CODEC::decode);
   }
 
@@ -165,7 +167,10 @@ class DecoderFuzzTest {
   void watermarks() throws Exception {
     StoredCodec<DiskMetadata> codec = StoredCodec.of(DiskMetadata.class, Format14.DISK_METADATA);
     fuzz(
-        List.of(codec.encode(new DiskMetadata(9, List.of(new DiskMetadata.Group(4, PARTITIONS))))),
+        List.of(
+            codec.encode(
+                new DiskMetadata(
+                    9, List.of(new DiskMetadata.Group(4, PARTITIONS)), Partitioner.keyedBy(9)))),
         codec::decode);
   }
 

@@ -24,6 +24,7 @@ import baton.engine.state.Change;
 import baton.engine.state.ColdChanges;
 import baton.engine.state.DatedIds;
 import baton.engine.state.Overlay;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import java.lang.reflect.Proxy;
@@ -97,12 +98,13 @@ class DeletionTest {
   /** The number of a snapshot is also its time, and the value of whatever it writes. */
   private static final class Owner {
     final MemoryLog log = new MemoryLog();
-    final List<Snapshot> snapshots = new ArrayList<>(List.of(Snapshot.first(7, 0)));
+    final List<Snapshot> snapshots =
+        new ArrayList<>(List.of(Snapshot.first(7, 0, Partitioner.UNKEYED)));
     int baseCount;
 
     private final SplittableRandom random;
     private final UndoableDisk disk = new UndoableDisk();
-    private final Overlay overlay = new Overlay(disk);
+    private final Overlay overlay = new Overlay(disk, Partitioner.UNKEYED);
     private final Map<StateKey, Byte> model = new HashMap<>();
     private final List<Chunk> baseChunks = new ArrayList<>();
     private BaseReader baseReader;
@@ -141,7 +143,8 @@ class DeletionTest {
               0,
               last.storedKinds(),
               List.of(),
-              0));
+              0,
+              last.partitioner()));
       List<byte[]> bytes = chunks.stream().map(Chunk::bytes).toList();
       Chunk.writeAll(bytes, allPartitions(), disk);
       overlay.dropOldestCut();

@@ -15,6 +15,7 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
+import baton.engine.state.Partitioner;
 import baton.steps.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,7 +184,7 @@ class OutOfOrderCommitTest {
   }
 
   private Snapshot snapshotAt(long position) {
-    Snapshot first = Snapshot.first(9, generation);
+    Snapshot first = Snapshot.first(9, generation, Partitioner.UNKEYED);
     return new Snapshot(
         9,
         9,
@@ -200,7 +201,8 @@ class OutOfOrderCommitTest {
         0,
         first.storedKinds(),
         List.of(),
-        0);
+        0,
+        Partitioner.UNKEYED);
   }
 
   private void append(List<ControlEntry> entries) {

@@ -21,6 +21,7 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.state.Change;
+import baton.engine.state.Partitioner;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -190,7 +191,7 @@ class RestoreTest {
   /** An outsider read the first, and was cut off while the log had another in its place. */
   @Test
   void aHeldDeltaIsNotAppliedIfTheLogHasDroppedItsSnapshot() {
-    Snapshot first = Snapshot.first(7, 0);
+    Snapshot first = Snapshot.first(7, 0, Partitioner.UNKEYED);
     List<Chunk> early = chunksOf((byte) 1);
     snapshot = writeAfter(first, 0, early);
     startWanting(new BitSet());
@@ -248,7 +249,7 @@ class RestoreTest {
       packer.addHot(new Change(new byte[] {0, 0, name}, value));
       latest.put(name, value);
     }
-    return writeAfter(Snapshot.first(7, 0), 0, packer.take());
+    return writeAfter(Snapshot.first(7, 0, Partitioner.UNKEYED), 0, packer.take());
   }
 
   private Snapshot writeAfter(Snapshot previous, long generation, List<Chunk> chunks) {
@@ -276,7 +277,8 @@ class RestoreTest {
         0,
         KindSet.EMPTY,
         List.of(),
-        0);
+        0,
+        Partitioner.UNKEYED);
   }
 
   private Platform platform() {

@@ -20,6 +20,7 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
+import baton.engine.state.Partitioner;
 import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
@@ -140,7 +141,7 @@ class RestoredPositionsTest {
     Timeline restored = new Timeline(List.of(), List.of(new Timeline.Gap(0, 0, position)));
     new ControlRecord.LeaderAppend(0, 0, List.of(restored)).appendTo(log);
     ControlLogState logState = ControlLogState.read(log);
-    Snapshot first = Snapshot.first(1, 0);
+    Snapshot first = Snapshot.first(1, 0, Partitioner.UNKEYED);
     return new ManifestWriter(
         new SchedulerContext(
             Settings.DEFAULT,

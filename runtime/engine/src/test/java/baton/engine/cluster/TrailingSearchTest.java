@@ -11,6 +11,7 @@ import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.state.Change;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import baton.review.upgrade.CodeGraph.Kind;
 import baton.review.upgrade.CodeGraph.Ref;
@@ -40,7 +41,7 @@ class TrailingSearchTest {
           return super.read(stream, offsets);
         }
       };
-  private Snapshot latest = Snapshot.first(1, 0);
+  private Snapshot latest = Snapshot.first(1, 0, Partitioner.UNKEYED);
 
   @Test
   void manySmallDeltasAreReadInOrderWithFewCalls() {
@@ -98,7 +99,7 @@ class TrailingSearchTest {
   /** It has one entity, and claims to be of that size. */
   private void addDelta(int plainBytes) {
     Chunk.Packer packer = new Chunk.Packer();
-    byte[] key = new StateKey("Item", Long.toString(latest.number())).encode();
+    byte[] key = new StateKey("Item", Long.toString(latest.number())).encode(Partitioner.UNKEYED);
     packer.addHot(new Change(key, new byte[1]));
     SnapshotPart part = Chunk.appendAll(log, Streams.CODE, packer.take()).getFirst();
     List<SnapshotPart> parts =
@@ -126,6 +127,7 @@ class TrailingSearchTest {
             0,
             latest.storedKinds(),
             List.of(),
-            0);
+            0,
+            Partitioner.UNKEYED);
   }
 }

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A disk that can go back to any earlier moment, and that never drops an expired record. */
-final class UndoableDisk implements Disk {
+public final class UndoableDisk implements Disk {
   private final TreeMap<byte[], byte[]> contents = new TreeMap<>(Arrays::compareUnsigned);
   private final List<Change> undoings = new ArrayList<>();
   private long horizonMillis;

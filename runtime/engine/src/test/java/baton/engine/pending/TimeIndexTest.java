@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
-import baton.engine.state.Partitions;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TimeIndexTest {
   private static final int PARTITION = 7;
 
-  private final Overlay overlay = new Overlay(_ -> null);
+  private final Overlay overlay = new Overlay(_ -> null, Partitioner.UNKEYED);
   private final Map<StateKey, Long> model = new HashMap<>();
   private final Random random = new Random(1);
 
@@ -28,7 +28,7 @@ class TimeIndexTest {
   private final List<StateKey> names =
       IntStream.iterate(0, n -> n + 1)
           .mapToObj(n -> "k" + n)
-          .filter(key -> Partitions.of(key) == PARTITION)
+          .filter(key -> Partitioner.UNKEYED.partitionOf(key) == PARTITION)
           .limit(400)
           .flatMap(key -> Stream.of(new StateKey("A", key), new StateKey("B", key)))
           .toList();
@@ -66,7 +66,7 @@ class TimeIndexTest {
     String prefix =
         IntStream.iterate(0, n -> n + 1)
             .mapToObj(n -> "k" + n)
-            .filter(start -> Partitions.of(start + keys.getFirst()) == PARTITION)
+            .filter(start -> Partitioner.UNKEYED.partitionOf(start + keys.getFirst()) == PARTITION)
             .findFirst()
             .orElseThrow();
     return keys.stream().map(key -> new StateKey("A", prefix + key)).toList();

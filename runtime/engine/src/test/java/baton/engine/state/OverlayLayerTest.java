@@ -34,7 +34,7 @@ class OverlayLayerTest {
   }
 
   private static byte[] keyOf(int number) {
-    return new StateKey("Thing", "key" + number).encode();
+    return new StateKey("Thing", "key" + number).encode(Partitioner.UNKEYED);
   }
 
   /** Five keys share each, and half are negative. */

@@ -22,7 +22,7 @@ class OverlayTest {
     Map<StateKey, byte[]> stored = new HashMap<>();
     Map<StateKey, byte[]> model = new HashMap<>();
     Queue<List<Change>> cuts = new ArrayDeque<>();
-    Overlay overlay = new Overlay(key -> stored.get(StateKey.decode(key)));
+    Overlay overlay = new Overlay(key -> stored.get(StateKey.decode(key)), Partitioner.UNKEYED);
     for (int step = 0; step < 20_000; step++) {
       StateKey key = anyKey();
       int action = random.nextInt(100);
@@ -61,7 +61,7 @@ class OverlayTest {
             change(StateKey.ofRequest("r2")),
             change(StateKey.ofRequest("r1")),
             change(new StateKey(longName, "r2")),
-            new Change(new StateKey("Hold", "r2").encode(), null));
+            new Change(new StateKey("Hold", "r2").encode(Partitioner.UNKEYED), null));
     List<String> hot = new ArrayList<>();
     List<String> cold = new ArrayList<>();
     ColdChanges.separate(
@@ -100,8 +100,9 @@ class OverlayTest {
             List.of(
                 new StateKey("T", letter.repeat(length)),
                 new StateKey(letter.repeat(length), "k"))) {
-          assertThat(StateKey.decode(key.encode())).isEqualTo(key);
-          assertThat(Change.partitionOf(key.encode())).isEqualTo(Partitions.of(key.key()));
+          assertThat(StateKey.decode(key.encode(Partitioner.UNKEYED))).isEqualTo(key);
+          assertThat(Change.partitionOf(key.encode(Partitioner.UNKEYED)))
+              .isEqualTo(Partitioner.UNKEYED.partitionOf(key.key()));
         }
       }
     }
@@ -110,9 +111,9 @@ class OverlayTest {
   /** If this fails, a disk that an earlier version wrote would hide its cold keys. */
   @Test
   void theHashHasNotChanged() {
-    assertThat(HashedKey.of(StateKey.ofRequest("r").encode(), 0).hash())
+    assertThat(HashedKey.of(StateKey.ofRequest("r").encode(Partitioner.UNKEYED), 0).hash())
         .isEqualTo(0x7D34664371A7848L);
-    assertThat(HashedKey.of(StateKey.ofRequest(DATED).encode(), 0).hash())
+    assertThat(HashedKey.of(StateKey.ofRequest(DATED).encode(Partitioner.UNKEYED), 0).hash())
         .isEqualTo(0xBFC4C442E4EDFAFAL);
   }
 
@@ -121,6 +122,6 @@ class OverlayTest {
   }
 
   private static Change change(StateKey key) {
-    return new Change(key.encode(), new byte[1]);
+    return new Change(key.encode(Partitioner.UNKEYED), new byte[1]);
   }
 }

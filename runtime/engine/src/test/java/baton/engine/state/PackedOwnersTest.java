@@ -9,11 +9,13 @@ class PackedOwnersTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 16, 17, 256, 257, 1_000, 4_096})
   void everyKeyGoesToTheOwnerOfItsPartition(int workerCount) {
-    Placement placement = new Placement(workerCount, partition -> 7 * partition % workerCount);
+    Placement placement =
+        new Placement(Partitioner.UNKEYED, workerCount, partition -> 7 * partition % workerCount);
 
     for (int i = 0; i < 20_000; i++) {
       String key = "key" + i;
-      assertThat(placement.ownerOf(key)).isEqualTo(7 * Partitions.of(key) % workerCount);
+      assertThat(placement.ownerOf(key))
+          .isEqualTo(7 * Partitioner.UNKEYED.partitionOf(key) % workerCount);
     }
   }
 }

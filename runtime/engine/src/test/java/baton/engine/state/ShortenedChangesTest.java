@@ -26,7 +26,7 @@ class ShortenedChangesTest {
       Change change = anyChange();
       if (!PrefixTemplate.canEncode(example)
           || !PrefixTemplate.canEncode(change)
-          || !new PrefixTemplate(example).hasTypeOf(change)) {
+          || !new PrefixTemplate(example).fits(change)) {
         continue;
       }
       encodedCount++;
@@ -104,7 +104,8 @@ class ShortenedChangesTest {
       int length = random.nextInt(20) == 0 ? random.nextInt(250, 260) : random.nextInt(9);
       value.append(random.nextBoolean() ? name : letters(length));
     }
-    byte[] key = new StateKey(TYPES.get(random.nextInt(TYPES.size())), name).encode();
+    Partitioner partitioner = random.nextBoolean() ? Partitioner.UNKEYED : Partitioner.keyedBy(1);
+    byte[] key = new StateKey(TYPES.get(random.nextInt(TYPES.size())), name).encode(partitioner);
     key[1] += (byte) (random.nextInt(20) == 0 ? 1 : 0);
     return new Change(key, random.nextInt(20) == 0 ? null : value.toString().getBytes(ISO_8859_1));
   }
@@ -118,7 +119,8 @@ class ShortenedChangesTest {
   }
 
   private static Change change(String type, String name, String value) {
-    return new Change(new StateKey(type, name).encode(), value.getBytes(ISO_8859_1));
+    return new Change(
+        new StateKey(type, name).encode(Partitioner.UNKEYED), value.getBytes(ISO_8859_1));
   }
 
   private static byte[] bytesOf(Change change) {

@@ -91,7 +91,7 @@ public final class BackupRestorer {
     requireOneHistory();
     requireCheckedSnapshot();
     clusterId = point.snapshot().idOfRestoreAt(epochMicros);
-    streamOffsets = new StreamOffsets(Snapshot.first(clusterId, 0));
+    streamOffsets = new StreamOffsets(emptySnapshot());
   }
 
   /**
@@ -222,14 +222,17 @@ public final class BackupRestorer {
       return;
     }
     folder.read(point.base().get().file(), item -> add(((BackupRecord.Changes) item).chunk()));
-    SnapshotIndex index =
-        new SnapshotIndex(point.baseNumber(), Snapshot.first(clusterId, 0), takeParts());
+    SnapshotIndex index = new SnapshotIndex(point.baseNumber(), emptySnapshot(), takeParts());
     base =
         new Snapshot.Base(
             index.number(),
             write(Streams.CATALOG, SnapshotIndex.CODEC.encode(index)),
             bytesOf(index),
             Snapshot.Base.EMPTY.streamOffsets());
+  }
+
+  private Snapshot emptySnapshot() {
+    return Snapshot.first(clusterId, 0, point.snapshot().partitioner());
   }
 
   private void takeDelta(BackupRecord item) {
@@ -275,7 +278,8 @@ public final class BackupRestorer {
         bytesSinceBase,
         old.storedKinds(),
         List.of(),
-        0);
+        0,
+        old.partitioner());
   }
 
   private List<LoggedBatch> writeInput() throws IOException {

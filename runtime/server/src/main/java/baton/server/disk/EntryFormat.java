@@ -32,6 +32,12 @@ final class EntryFormat implements AutoCloseable {
   /** Followed by the template's number, and the change. */
   private static final int EXAMPLE = 3;
 
+  /**
+   * Comes before the number of a template that stores partitions. No template has this number, so
+   * an earlier release stops at it, and does not misread the records that follow.
+   */
+  private static final int STORES_PARTITIONS = 0xFF;
+
   /** From this byte on, it is the number of a template. */
   private static final int FIRST_TEMPLATE = 4;
 
@@ -78,7 +84,7 @@ final class EntryFormat implements AutoCloseable {
     List<StoreEntry> entries = new ArrayList<>(hot.size());
     for (Change change : hot) {
       // Its file must be known before it can be encoded.
-      segments.makeRoom(2 + change.sizeBytes());
+      segments.makeRoom(3 + change.sizeBytes());
       ByteWriter out = writerFor(change.sizeBytes());
       encode(change, templatesAt(segments.end()), out);
       entries.add(new StoreEntry(change, segments.append(out), Segments.sizeOf(out.size()), false));
@@ -140,7 +146,7 @@ final class EntryFormat implements AutoCloseable {
         }
         return known[kind - FIRST_TEMPLATE].read(in, partitions, page);
       }
-      int number = kind == EXAMPLE ? in.readByte() : -1;
+      int number = kind == EXAMPLE ? readTemplateNumber(in) : -1;
       Change change = new Change(in);
       if (kind == EXAMPLE && known[number] == null) {
         known[number] = new PrefixTemplate(change);
@@ -163,7 +169,9 @@ final class EntryFormat implements AutoCloseable {
     if (kind == BLOCK) {
       return findInBlock(address, length, in, key);
     }
-    in.skip(kind == EXAMPLE ? 1 : 0);
+    if (kind == EXAMPLE) {
+      readTemplateNumber(in);
+    }
     Change change = new Change(in);
     return change.hasKey(key)
         ? LookupResult.of(new StoreEntry(change, address, sizeBytes, false))
@@ -199,21 +207,30 @@ final class EntryFormat implements AutoCloseable {
       change.writeTo(out.writeByte(VERBATIM));
     } else if (known[number] == null) {
       known[number] = new PrefixTemplate(change);
-      change.writeTo(out.writeByte(EXAMPLE).writeByte(number));
+      out.writeByte(EXAMPLE);
+      if (known[number].storesPartitions()) {
+        out.writeByte(STORES_PARTITIONS);
+      }
+      change.writeTo(out.writeByte(number));
     } else {
       known[number].write(change, out.writeByte(FIRST_TEMPLATE + number));
     }
+  }
+
+  private static int readTemplateNumber(ByteReader in) {
+    in.skipIf(STORES_PARTITIONS);
+    return in.readByte();
   }
 
   /** That of its type's template, or else the first that is free, which may be one too many. */
   private int numberFor(Change change, PrefixTemplate[] known) {
     int summary = change.typeSummary();
     int number = likelyTemplates[summary];
-    if (known[number] != null && known[number].hasTypeOf(change)) {
+    if (known[number] != null && known[number].fits(change)) {
       return number;
     }
     for (number = 0; number < MAX_TEMPLATES; number++) {
-      if (known[number] == null || known[number].hasTypeOf(change)) {
+      if (known[number] == null || known[number].fits(change)) {
         likelyTemplates[summary] = number;
         break;
       }

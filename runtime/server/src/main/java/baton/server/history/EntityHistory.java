@@ -59,7 +59,7 @@ public final class EntityHistory {
     this.runs = runs;
     reach = selection.reach();
     ahead = new ArrayDeque<>(selection.stretches());
-    state = new FollowedState(allowance);
+    state = new FollowedState(selection.partitioner(), allowance);
   }
 
   /** Gives a line of JSON for each, oldest first. It needs a {@code RunnerThread}. */

@@ -3,7 +3,7 @@ package baton.server.history;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.state.Change;
-import baton.engine.state.Partitions;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import baton.server.archive.OrderedWork;
 import baton.server.archive.Past;
@@ -34,12 +34,14 @@ final class FollowedState {
 
   private record Update(Cell cell, byte[] stored) {}
 
+  private final Partitioner partitioner;
   private final Allowance allowance;
   private final Allowance.Share memory;
   private final Map<StateKey, Cell> cells = new ConcurrentHashMap<>();
   private final BitSet partitions = new BitSet();
 
-  FollowedState(Allowance allowance) {
+  FollowedState(Partitioner partitioner, Allowance allowance) {
+    this.partitioner = partitioner;
     this.allowance = allowance;
     memory = allowance.new Share();
   }
@@ -97,7 +99,7 @@ final class FollowedState {
     BitSet theirs = new BitSet();
     for (StateKey key : keys) {
       cells.putIfAbsent(key, new Cell());
-      theirs.set(Partitions.of(key.key()));
+      theirs.set(key.partition(partitioner));
     }
     return theirs;
   }

@@ -38,7 +38,7 @@ public final class RequestReplay implements Rerun.Observer {
         Selection.of(past, batch -> batch.calls().stream().anyMatch(search::isWanted), allowance);
     // The last may only have the rest of the request's batch, which a snapshot has split.
     for (Stretch stretch : selection.stretches().reversed()) {
-      FollowedState state = new FollowedState(allowance);
+      FollowedState state = new FollowedState(selection.partitioner(), allowance);
       state.follow(past, List.of(stretch.keys()), stretch.start().number(), _ -> {});
       Program program = past.programAt(stretch.start().position());
       Rerun.run(stretch, program, state.storedFormsOf(stretch.keys()), search, allowance);

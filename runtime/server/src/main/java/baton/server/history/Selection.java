@@ -2,6 +2,7 @@ package baton.server.history;
 
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.state.Partitioner;
 import baton.server.archive.OrderedWork;
 import baton.server.archive.Past;
 import java.io.IOException;
@@ -55,6 +56,10 @@ final class Selection implements Past.Visitor {
       }
       return selection;
     }
+  }
+
+  Partitioner partitioner() {
+    return first.partitioner();
   }
 
   /** Oldest first. */

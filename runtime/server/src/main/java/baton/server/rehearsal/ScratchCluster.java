@@ -177,7 +177,7 @@ final class ScratchCluster {
         new DeployedCode(Blobs.write(log, Streams.CODE, code), ProgramCache.hashOf(code), 0);
     ClusterMember founder = new ClusterMember("init", "init:1", "", 0);
     long claim = new ControlRecord.Claim(ControlLogState.NO_GENERATION, founder).appendTo(log);
-    Snapshot empty = Snapshot.first(new SecureRandom().nextLong(), claim);
+    Snapshot empty = Snapshot.first(new SecureRandom().nextLong(), claim, ScratchState.PARTITIONER);
     SnapshotIndex index =
         new SnapshotIndex(1, empty, Chunk.appendAll(log, Streams.state(0), state));
     BlobRef delta = Blobs.write(log, Streams.CATALOG, SnapshotIndex.CODEC.encode(index));
@@ -198,7 +198,8 @@ final class ScratchCluster {
             0,
             KindSet.EMPTY,
             List.of(),
-            0);
+            0,
+            empty.partitioner());
     new ControlRecord.LeaderAppend(claim, claim, List.of(new Restored(deployed), filled))
         .appendTo(log);
   }

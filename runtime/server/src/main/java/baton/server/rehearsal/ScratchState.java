@@ -7,6 +7,7 @@ import baton.abi.EntityType;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.pending.PendingIndex;
 import baton.engine.state.Overlay;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import baton.steps.Facts;
 import baton.steps.Host;
@@ -35,6 +36,9 @@ final class ScratchState implements Host {
    * Far below the usual ones, so that no call of a rehearsal can hold a thread or fill the heap.
    */
   static final Limits LIMITS = new Limits(1_000, 200, 500_000, 4 << 20, 1 << 20);
+
+  /** A rehearsal must run the code that a keyed cluster runs. Its callers are Baton's own. */
+  static final Partitioner PARTITIONER = Partitioner.keyedBy(1);
 
   private static final long MAX_BYTES = 32 << 20;
   private static final int BYTES_FOR_A_KEY = 150;
@@ -158,7 +162,7 @@ final class ScratchState implements Host {
             .filter(EntityType::hasPending)
             .map(EntityType::name)
             .collect(toSet());
-    Overlay overlay = new Overlay(_ -> null);
+    Overlay overlay = new Overlay(_ -> null, PARTITIONER);
     PendingIndex pending = new PendingIndex(overlay);
     initial.forEach(
         (key, value) -> {

@@ -4,6 +4,7 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.state.BytesKey;
 import baton.engine.state.Change;
 import baton.engine.state.DatedIds;
 import baton.engine.state.StateKey;
@@ -14,7 +15,6 @@ import baton.steps.UnreadableState;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import baton.steps.release.CompilerRelease;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -203,16 +203,16 @@ final class DroppedValueRemover {
   /** Visits each entity's latest change. An overwritten one comes only once memory runs short. */
   private void forEachLatestWrite(LogHead head, BiConsumer<StateKey, Change> visitor) {
     RetainedSnapshots snapshots = new RetainedSnapshots(reader, head.snapshot());
-    Set<ByteBuffer> visited = new HashSet<>();
+    Set<BytesKey> visited = new HashSet<>();
     AtomicLong room = new AtomicLong(MAX_REMEMBERED_KEY_BYTES);
     snapshots.forEachIndexFromLatest(
         index -> {
           for (SnapshotPart part : index.parts().reversed()) {
             for (Change change : snapshots.changes(index, part).reversed()) {
               StateKey name = StateKey.decode(change.key());
-              ByteBuffer key = ByteBuffer.wrap(change.key());
+              BytesKey key = new BytesKey(change.key());
               if (name.isEntity() && !visited.contains(key)) {
-                if (room.addAndGet(-key.remaining() - BYTES_AROUND_A_KEY) >= 0) {
+                if (room.addAndGet(-change.keyLength() - BYTES_AROUND_A_KEY) >= 0) {
                   visited.add(key);
                 }
                 visitor.accept(name, change);

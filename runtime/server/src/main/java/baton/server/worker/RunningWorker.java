@@ -10,6 +10,7 @@ import baton.engine.cluster.port.ProgramLoader;
 import baton.engine.cluster.port.WorkerPorts;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.state.Partitioner;
 import baton.server.aborts.AbortTracer;
 import baton.server.aborts.ClusterAborts;
 import baton.server.disk.HashDisk;
@@ -214,8 +215,16 @@ public final class RunningWorker {
   /** Reads the stores of a cluster's members, in the generation that this worker is in, if any. */
   public CompletableFuture<Optional<StateSampler.View>> storedState() {
     CompletableFuture<Optional<Roster>> roster = new CompletableFuture<>();
-    engine.post(worker -> roster.complete(worker.roster()));
-    return roster.thenApplyAsync(present -> present.map(peers.sampler()::viewOf));
+    CompletableFuture<Optional<Partitioner>> partitioner = new CompletableFuture<>();
+    engine.post(
+        worker -> {
+          roster.complete(worker.roster());
+          partitioner.complete(worker.partitioner());
+        });
+    return roster.thenCombineAsync(
+        partitioner,
+        (members, placing) ->
+            members.map(present -> peers.sampler().viewOf(present, placing.orElseThrow())));
   }
 
   /** Whoever keeps copies of entities holds this, and lets go as soon as a purge waits for it. */

@@ -8,6 +8,7 @@ import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.state.Change;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Partitions;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
@@ -76,12 +77,14 @@ public final class StateSampler {
   /** The stores of one generation's members. Its methods block. */
   public final class View {
     private final Roster roster;
+    private final Partitioner partitioner;
     private final Placement placement;
     private final List<ClusterMember> asked;
 
-    private View(Roster roster) {
+    private View(Roster roster, Partitioner partitioner) {
       this.roster = roster;
-      placement = roster.placement();
+      this.partitioner = partitioner;
+      placement = roster.placement(partitioner);
       List<ClusterMember> members = new ArrayList<>(roster.members());
       members.removeIf(member -> !answersQuestions(member));
       Collections.shuffle(members);
@@ -97,7 +100,7 @@ public final class StateSampler {
     public Optional<byte[]> read(StateKey key) {
       ClusterMember owner = roster.member(placement.ownerOf(key.key()));
       List<ClusterMember> owners = answersQuestions(owner) ? List.of(owner) : List.of();
-      return valueQuery.ask(owners, new Bytes(key.encode())).join().items().stream()
+      return valueQuery.ask(owners, new Bytes(key.encode(partitioner))).join().items().stream()
           .findFirst()
           .map(Bytes::bytes);
     }
@@ -142,8 +145,8 @@ public final class StateSampler {
         new ThreadPoolExecutor.DiscardPolicy());
   }
 
-  View viewOf(Roster roster) {
-    return new View(roster);
+  View viewOf(Roster roster, Partitioner partitioner) {
+    return new View(roster, partitioner);
   }
 
   /** Returns false if the peer message is none of its questions or answers. */

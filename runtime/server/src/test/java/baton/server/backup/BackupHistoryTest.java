@@ -11,6 +11,7 @@ import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.membership.Founding;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
+import baton.engine.state.Partitioner;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.archive.Mark;
@@ -221,6 +222,14 @@ class BackupHistoryTest {
                 assertThat(synced)
                     .containsSubsequence(
                         backup.resolve(file.name()), backup.resolve("backup.json.draft"), backup));
+  }
+
+  @Test
+  void aRestoredClusterKeepsThePartitionerOfItsBackup() throws IOException {
+    backUp(old);
+
+    assertThat(restore(OptionalLong.empty()).snapshot().orElseThrow().partitioner())
+        .isEqualTo(Partitioner.keyedBy(7));
   }
 
   @Test

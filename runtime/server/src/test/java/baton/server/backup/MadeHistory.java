@@ -20,6 +20,7 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.SnapshotIndex;
+import baton.engine.state.Partitioner;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ import java.util.stream.Stream;
 final class MadeHistory {
   final Log log;
   private final List<LoggedBatch> unsnapshotted = new ArrayList<>();
-  private Snapshot latest = Snapshot.first(7, 0);
+  private Snapshot latest = Snapshot.first(7, 0, Partitioner.keyedBy(7));
   private DeployedCode code;
   private Timeline timeline = Timeline.EMPTY;
   private CommitQueue queue;
@@ -159,7 +160,8 @@ final class MadeHistory {
             0,
             KindSet.EMPTY,
             List.of(),
-            0);
+            0,
+            latest.partitioner());
     return commit(latest);
   }
 

@@ -9,7 +9,7 @@ import baton.engine.state.Block;
 import baton.engine.state.Change;
 import baton.engine.state.Compressor;
 import baton.engine.state.HashedKey;
-import baton.engine.state.Partitions;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import baton.server.files.SyncedFiles;
 import baton.steps.bytes.ByteWriter;
@@ -44,6 +44,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("campaign")
 class HashDiskTest {
@@ -88,12 +90,14 @@ class HashDiskTest {
   /**
    * Real keys get templates, of which a file has too few here, and those of one name share slots.
    */
-  @Test
-  void agreesWithAMapOnRealKeysThroughReclaimingAndRestarts() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 7})
+  void agreesWithAMapOnRealKeysThroughReclaimingAndRestarts(long secret) throws IOException {
+    Partitioner partitioner = new Partitioner(secret);
     List<String> names =
         IntStream.range(0, 300_000)
             .mapToObj(i -> "name-" + i)
-            .filter(name -> Partitions.of(name) < PARTITIONS)
+            .filter(name -> partitioner.partitionOf(name) < PARTITIONS)
             .toList();
     for (int run = 0; run < 6; run++) {
       try (HashDisk disk = HashDisk.open(folder, run % 2 * 100_000_000L, FILE_BITS)) {
@@ -107,7 +111,7 @@ class HashDiskTest {
             for (String type : List.of("", "Order", "Invoice", rareType)) {
               byte[] value = (step + name + "/" + name).getBytes(StandardCharsets.UTF_8);
               if (random.nextInt(3) > 0) {
-                byte[] key = new StateKey(type, name).encode();
+                byte[] key = new StateKey(type, name).encode(partitioner);
                 changes.add(new Change(key, random.nextInt(8) == 0 ? null : value));
               }
             }
@@ -134,8 +138,8 @@ class HashDiskTest {
 
   @Test
   void aRequestAndItsEntityShareASlotAndEitherCanChangeAlone() throws IOException {
-    byte[] request = StateKey.ofRequest("r1").encode();
-    byte[] order = new StateKey("Order", "r1").encode();
+    byte[] request = StateKey.ofRequest("r1").encode(Partitioner.UNKEYED);
+    byte[] order = new StateKey("Order", "r1").encode(Partitioner.UNKEYED);
     for (int run = 0; run < 2; run++) {
       try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
         if (run == 0) {
@@ -345,7 +349,7 @@ class HashDiskTest {
       for (long now = 0; now < endMillis; now += 100) {
         List<Change> records = new ArrayList<>();
         for (long millis = now; millis < now + 100; millis++) {
-          dated.put(millis, StateKey.ofRequest(datedId(millis)).encode());
+          dated.put(millis, StateKey.ofRequest(datedId(millis)).encode(Partitioner.UNKEYED));
           records.add(new Change(dated.get(millis), key(0, (int) millis)));
         }
         writeCold(disk, records);
@@ -355,7 +359,7 @@ class HashDiskTest {
                     StateKey.ofRequest("undated" + now),
                     StateKey.ofRequest(datedId(now + (1L << 47))),
                     new StateKey("Order", datedId(now)))
-                .map(key -> new Change(key.encode(), new byte[1]))
+                .map(key -> new Change(key.encode(Partitioner.UNKEYED), new byte[1]))
                 .toList());
         disk.expireBefore(now - keptMillis);
         assertThat(files()).hasSizeLessThan(16);
@@ -455,7 +459,10 @@ class HashDiskTest {
     try (HashDisk disk = HashDisk.open(folder, 1_000_000, 7)) {
       for (String name : List.of("ada", "adam", "bob", "bobby", "cy", "dora", "eve", "finn")) {
         disk.write(
-            List.of(new Change(new StateKey("Account", name).encode(), new byte[] {1, 2, 3, 4})));
+            List.of(
+                new Change(
+                    new StateKey("Account", name).encode(Partitioner.UNKEYED),
+                    new byte[] {1, 2, 3, 4})));
       }
       disk.write(List.of(new Change(key(1, 1), null)));
       disk.erase(1, 2);

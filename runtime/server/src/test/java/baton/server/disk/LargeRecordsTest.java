@@ -3,6 +3,7 @@ package baton.server.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.state.Change;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -38,8 +39,12 @@ class LargeRecordsTest {
       for (int i = 0; i < LARGE_COUNT; i++) {
         byte[] large = new byte[LARGE_BYTES];
         new Random(i).nextBytes(large);
-        disk.write(List.of(new Change(new StateKey("Large", "k" + i).encode(), large)));
-        disk.write(List.of(new Change(new StateKey("Small", "k" + i).encode(), new byte[9])));
+        disk.write(
+            List.of(new Change(new StateKey("Large", "k" + i).encode(Partitioner.UNKEYED), large)));
+        disk.write(
+            List.of(
+                new Change(
+                    new StateKey("Small", "k" + i).encode(Partitioner.UNKEYED), new byte[9])));
       }
     }
 
@@ -64,7 +69,10 @@ class LargeRecordsTest {
     try (HashDisk disk = HashDisk.open(folder, 64 << 20, FILE_BITS)) {
       for (int i = 0; i < 90; i++) {
         disk.write(
-            List.of(new Change(new StateKey("Doc", "k" + i).encode(), new byte[valueBytes])));
+            List.of(
+                new Change(
+                    new StateKey("Doc", "k" + i).encode(Partitioner.UNKEYED),
+                    new byte[valueBytes])));
       }
     }
 
@@ -140,7 +148,7 @@ class LargeRecordsTest {
   private static Change random(String key, int valueBytes) {
     byte[] value = new byte[valueBytes];
     new Random(valueBytes).nextBytes(value);
-    return new Change(new StateKey("Large", key).encode(), value);
+    return new Change(new StateKey("Large", key).encode(Partitioner.UNKEYED), value);
   }
 
   private static void assertHolds(HashDisk disk, List<Change> changes) {

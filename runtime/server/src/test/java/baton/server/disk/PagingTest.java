@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import baton.engine.state.Change;
 import baton.engine.state.HashedKey;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -29,7 +30,11 @@ class PagingTest {
     assumeFalse(Files.getFileStore(folder).type().equals("tmpfs"), "it has no disk to page out to");
     List<Change> changes =
         IntStream.range(0, 8 * Paging.KEYS_FOR_A_SAMPLE)
-            .mapToObj(i -> new Change(new StateKey("Doc", "k" + i).encode(), new byte[9_000 + i]))
+            .mapToObj(
+                i ->
+                    new Change(
+                        new StateKey("Doc", "k" + i).encode(Partitioner.UNKEYED),
+                        new byte[9_000 + i]))
             .toList();
     try (HashDisk disk = HashDisk.open(folder, 64 << 20, 20)) {
       disk.write(changes);

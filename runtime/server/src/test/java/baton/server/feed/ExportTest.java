@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.EntityType;
 import baton.engine.state.Change;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import baton.server.disk.HashDisk;
 import baton.steps.Host;
@@ -120,8 +121,9 @@ class ExportTest {
     try (HashDisk store = HashDisk.open(storeFolder, 16 << 20)) {
       store.write(
           List.of(
-              new Change(BAD.encode(), new byte[] {1, 2, 3}),
-              new Change(new StateKey("Till", "good").encode(), new byte[] {1})));
+              new Change(BAD.encode(Partitioner.UNKEYED), new byte[] {1, 2, 3}),
+              new Change(
+                  new StateKey("Till", "good").encode(Partitioner.UNKEYED), new byte[] {1})));
 
       assertThatThrownBy(
               () -> Export.writeDrafts(store, TILLS, Export.classesOf(TILLS), folder, false))

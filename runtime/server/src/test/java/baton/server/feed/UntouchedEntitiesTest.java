@@ -11,6 +11,7 @@ import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.state.Change;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import baton.server.archive.LogReader;
 import baton.server.archive.RetainedSnapshots;
@@ -68,7 +69,7 @@ class UntouchedEntitiesTest {
   private List<String> writtenBefore(int delta, BitSet shard) {
     return state.entrySet().stream()
         .filter(each -> each.getValue() != null && each.getValue() < delta)
-        .filter(each -> shard.get(Change.partitionOf(each.getKey().encode())))
+        .filter(each -> shard.get(Change.partitionOf(each.getKey().encode(Partitioner.UNKEYED))))
         .map(Object::toString)
         .toList();
   }
@@ -76,7 +77,7 @@ class UntouchedEntitiesTest {
   /** The base is begun at one snapshot, and has values of the next, as a real one may. */
   private Snapshot writeHistory(Log log) {
     Random random = new Random(1);
-    Snapshot latest = Snapshot.first(1, 0);
+    Snapshot latest = Snapshot.first(1, 0, Partitioner.UNKEYED);
     for (int number = 1; number <= DELTAS; number++) {
       Map<StateKey, Integer> delta = new HashMap<>();
       for (int i = 0; i < 30; i++) {
@@ -108,7 +109,8 @@ class UntouchedEntitiesTest {
               0,
               KindSet.EMPTY,
               List.of(),
-              0);
+              0,
+              Partitioner.UNKEYED);
     }
     return latest;
   }
@@ -119,7 +121,9 @@ class UntouchedEntitiesTest {
     values.forEach(
         (key, value) ->
             packer.addHot(
-                new Change(key.encode(), value == null ? null : new byte[] {value.byteValue()})));
+                new Change(
+                    key.encode(Partitioner.UNKEYED),
+                    value == null ? null : new byte[] {value.byteValue()})));
     var index =
         new SnapshotIndex(number, previous, Chunk.appendAll(log, Streams.CATALOG, packer.take()));
     return Blobs.write(log, Streams.CATALOG, SnapshotIndex.CODEC.encode(index));

@@ -7,6 +7,7 @@ import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.state.DatedIds;
+import baton.engine.state.Partitioner;
 import baton.server.archive.LogHead;
 import baton.steps.calls.InternalCall;
 import java.time.Duration;
@@ -58,7 +59,7 @@ class PurgeScheduleTest {
 
   /** That of a log whose timeline begins at that position, and at the time zero. */
   private static LogHead head(long firstPosition) {
-    Snapshot none = Snapshot.first(1, 0);
+    Snapshot none = Snapshot.first(1, 0, Partitioner.UNKEYED);
     Snapshot latest =
         new Snapshot(
             1,
@@ -76,7 +77,8 @@ class PurgeScheduleTest {
             0,
             none.storedKinds(),
             List.of(),
-            0);
+            0,
+            Partitioner.UNKEYED);
     Timeline timeline =
         new Timeline(List.of(new Timeline.Epoch(firstPosition, 0, 1, 0)), List.of());
     return new LogHead(latest, null, List.of(), List.of(), timeline, ClusterVersion.FIRST);

@@ -10,7 +10,7 @@ import baton.engine.batch.Submission;
 import baton.engine.pending.PendingIndex;
 import baton.engine.pending.TimeIndex;
 import baton.engine.state.Overlay;
-import baton.engine.state.Partitions;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import baton.steps.Host;
 import baton.steps.PendingSummary;
@@ -111,7 +111,8 @@ public record PlainAndCompiled(PlainApplication plain, Program program) {
    * The index must list exactly the entities' timers and effects, and leave nothing else behind.
    */
   private static void requireExactIndex(Map<StateKey, byte[]> stored) {
-    PendingIndex index = new PendingIndex(new Overlay(key -> stored.get(StateKey.decode(key))));
+    PendingIndex index =
+        new PendingIndex(new Overlay(key -> stored.get(StateKey.decode(key)), Partitioner.UNKEYED));
     List<String> expected = new ArrayList<>();
     Set<Integer> partitions = new HashSet<>();
     stored.forEach(
@@ -125,7 +126,7 @@ public record PlainAndCompiled(PlainApplication plain, Program program) {
             expected.add(name + " sent at " + summary.oldestSendMillis());
           }
           if (name.isIndex()) {
-            partitions.add(Partitions.of(name.key()));
+            partitions.add(Partitioner.UNKEYED.partitionOf(name.key()));
           }
         });
     List<String> listed = new ArrayList<>();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.settings.Tuning;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Placement;
 import baton.simulator.cluster.EventLoop;
 import baton.simulator.cluster.InterceptedProgram;
@@ -55,7 +56,7 @@ class CachedEntitiesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aRequestThatUsesOneMoreThanTheLastAbortsOnceAReplayCouldNotHoldThem(int workerCount) {
-    start(PAGES.program(), new Placement(workerCount, _ -> 0), SMALL);
+    start(PAGES.program(), new Placement(Partitioner.UNKEYED, workerCount, _ -> 0), SMALL);
 
     int count = 0;
     for (; count < 3 * PAGES_IN_A_BUDGET; count++) {
@@ -73,7 +74,7 @@ class CachedEntitiesTest {
   void aCacheDoesNotKeepEverMoreForBatchesThatUseAllOfIt() {
     Tuning tuning =
         SMALL.with("cacheBytes", BUDGET_BYTES / 2).with("budgetAllocatedBytes", 4 * PAGE_BYTES);
-    start(PAGES.program(), new Placement(2, _ -> 0), tuning);
+    start(PAGES.program(), new Placement(Partitioner.UNKEYED, 2, _ -> 0), tuning);
     for (int number = 0; number < 3 * PAGES_IN_A_BUDGET; number++) {
       run(Call.of("Page", "open", number, PAGE_BYTES));
     }
@@ -133,7 +134,7 @@ class CachedEntitiesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aBatchLeavesRoomToStoreWhatItAdds(int workerCount) {
-    start(PAGES.program(), new Placement(workerCount, _ -> 0), SMALL);
+    start(PAGES.program(), new Placement(Partitioner.UNKEYED, workerCount, _ -> 0), SMALL);
     for (int number = 0; number < PAGES_IN_A_BUDGET; number++) {
       cluster.submit(0, PAGES.submission("id" + number, Call.of("Page", "open", number, 100_000)));
     }

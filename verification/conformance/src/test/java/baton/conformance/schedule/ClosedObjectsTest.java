@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.settings.Tuning;
-import baton.engine.state.Partitions;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Placement;
 import baton.simulator.cluster.InterceptedProgram;
 import baton.simulator.scheduler.SchedulerSimulator;
@@ -67,7 +67,10 @@ class ClosedObjectsTest {
     SchedulerSimulator cluster =
         new SchedulerSimulator(
             notingAborts(SHELVES.program(), aborts),
-            new Placement(2, partition -> partition == Partitions.of("far") ? 1 : 0),
+            new Placement(
+                Partitioner.UNKEYED,
+                2,
+                partition -> partition == Partitioner.UNKEYED.partitionOf("far") ? 1 : 0),
             Tuning.DEFAULT,
             new HashMap<>(),
             new SplittableRandom(1),

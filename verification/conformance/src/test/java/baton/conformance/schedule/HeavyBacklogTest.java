@@ -18,6 +18,7 @@ import baton.engine.scheduler.wire.Envelope;
 import baton.engine.scheduler.wire.Topology;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Overlay;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Placement;
 import baton.steps.Limits;
 import baton.testkit.Call;
@@ -38,7 +39,7 @@ class HeavyBacklogTest {
           Tuning.DEFAULT.with("budgetCalls", 1),
           new Batch(0, 0, 0, 0, Limits.DEFAULT),
           0);
-  private final Overlay overlay = new Overlay(_ -> null);
+  private final Overlay overlay = new Overlay(_ -> null, Partitioner.UNKEYED);
   private final Shard shard =
       new Shard(context, 0, overlay, new PendingIndex(overlay), CrashMarker.NONE);
   private final BatchHost host = new BatchHost(context, topology.host(0), CrashMarker.NONE);

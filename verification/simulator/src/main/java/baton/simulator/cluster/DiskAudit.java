@@ -7,6 +7,7 @@ import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.state.Change;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import java.util.Arrays;
@@ -54,10 +55,11 @@ final class DiskAudit {
   /** A copy has the same bytes, but a record that a base has read may lack its internal call. */
   static boolean isCopy(SimulatedCluster cluster, StateKey key, byte[] original, byte[] copy) {
     return Arrays.equals(original, copy)
-        || (cluster.machines.stream()
-                .anyMatch(machine -> machine.disk.scannedKeys.contains(key.encode()))
+        || (cluster.machines.stream().anyMatch(machine -> machine.disk.scannedKeys.contains(key))
             && Arrays.equals(
-                RequestRecord.withoutInternalCall(new Change(key.encode(), original)).value(),
+                RequestRecord.withoutInternalCall(
+                        new Change(key.encode(Partitioner.UNKEYED), original))
+                    .value(),
                 copy));
   }
 

@@ -4,10 +4,12 @@ import baton.engine.cluster.port.Disk;
 import baton.engine.state.Change;
 import baton.engine.state.HashedKey;
 import baton.engine.state.Partitions;
+import baton.engine.state.StateKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,7 +17,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** A disk that can go back to any earlier moment, even one in the middle of a write. */
@@ -44,7 +45,7 @@ final class SimulatedDisk implements Disk {
   final Map<Long, Copy> setAside = new TreeMap<>();
 
   /** What has been read for a base or a fill, even if the disk has since been emptied. */
-  final Set<byte[]> scannedKeys = new TreeSet<>(Arrays::compareUnsigned);
+  final Set<StateKey> scannedKeys = new HashSet<>();
 
   /** Of the jobs that write. */
   final JobStall stall = new JobStall();
@@ -115,7 +116,7 @@ final class SimulatedDisk implements Disk {
         for (int i = 0; i < KEYS_IN_A_SCAN_STEP && !left.isEmpty(); i++) {
           Map.Entry<byte[], byte[]> next = left.remove();
           if (isVisited(next.getValue(), contents.get(next.getKey()))) {
-            scannedKeys.add(next.getKey());
+            scannedKeys.add(StateKey.decode(next.getKey()));
             visitor.accept(new Change(next.getKey(), contents.get(next.getKey())));
           }
         }

@@ -13,6 +13,7 @@ import baton.engine.replay.ReplayMember;
 import baton.engine.replay.ReplayOwner;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
@@ -90,7 +91,7 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
     members.clear();
     links.clear();
     for (int owner = 0; owner < ownerCount; owner++) {
-      Overlay overlay = new Overlay(key -> stored.get(StateKey.decode(key)));
+      Overlay overlay = new Overlay(key -> stored.get(StateKey.decode(key)), Partitioner.UNKEYED);
       overlays.add(overlay);
       members.add(
           new ReplayMember(
@@ -175,7 +176,7 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
   }
 
   private Snapshot snapshotOf(CutPoint at) {
-    Snapshot first = Snapshot.first(fingerprintKey, 0);
+    Snapshot first = Snapshot.first(fingerprintKey, 0, Partitioner.UNKEYED);
     return new Snapshot(
         fingerprintKey,
         fingerprintKey,
@@ -192,7 +193,8 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
         0,
         first.storedKinds(),
         List.of(),
-        0);
+        0,
+        Partitioner.UNKEYED);
   }
 
   private final class Ports implements ReplayMember.Ports {

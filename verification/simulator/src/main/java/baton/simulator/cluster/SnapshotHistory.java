@@ -9,6 +9,7 @@ import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.state.Change;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import java.nio.ByteBuffer;
@@ -33,7 +34,7 @@ final class SnapshotHistory {
   private final Log log;
   private final int snapshotsForABase;
   private final List<Map<StateKey, Long>> states = new ArrayList<>(List.of(Map.of()));
-  private Snapshot latest = Snapshot.first(1, 0);
+  private Snapshot latest = Snapshot.first(1, 0, Partitioner.UNKEYED);
 
   SnapshotHistory(SplittableRandom random, Log log) {
     this.random = random;
@@ -73,7 +74,8 @@ final class SnapshotHistory {
                 + chunks.stream().mapToLong(Chunk::plainBytes).sum(),
             latest.storedKinds(),
             latest.checkpoints(),
-            0);
+            0,
+            latest.partitioner());
     states.add(state);
     BitSet all = new BitSet();
     all.set(0, Partitions.COUNT);
@@ -112,7 +114,8 @@ final class SnapshotHistory {
 
   private static List<Chunk> pack(Stream<StateKey> keys, Map<StateKey, Long> state) {
     Chunk.Packer packer = new Chunk.Packer();
-    keys.forEach(key -> packer.addHot(new Change(key.encode(), valueOf(state.get(key)))));
+    keys.forEach(
+        key -> packer.addHot(new Change(key.encode(Partitioner.UNKEYED), valueOf(state.get(key)))));
     return packer.take();
   }
 

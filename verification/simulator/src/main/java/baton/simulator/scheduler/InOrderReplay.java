@@ -14,6 +14,7 @@ import baton.engine.run.ValueSlot;
 import baton.engine.scheduler.common.RequestRules;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import baton.steps.Outcome;
 import baton.steps.PendingSummary;
@@ -56,7 +57,7 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
     this.fingerprintKey = fingerprintKey;
     executor = new StepExecutor(program, 0);
     hasher = program.newRunner(null);
-    overlay = new Overlay(key -> state.get(StateKey.decode(key)));
+    overlay = new Overlay(key -> state.get(StateKey.decode(key)), Partitioner.UNKEYED);
     pending = new PendingIndex(overlay);
   }
 

@@ -24,6 +24,7 @@ import baton.engine.scheduler.wire.Topology;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.engine.state.Store;
@@ -215,7 +216,7 @@ public final class SchedulerCluster {
     int hostCount = 1 + random.nextInt(shardCount);
     Topology topology =
         new Topology(
-            new Placement(shardCount, _ -> random.nextInt(shardCount)),
+            new Placement(Partitioner.UNKEYED, shardCount, _ -> random.nextInt(shardCount)),
             hostCount,
             1 + random.nextInt(hostCount));
     Batch next = history.recover();
@@ -353,7 +354,7 @@ public final class SchedulerCluster {
           }
           return history.snapshot().get(name);
         };
-    Overlay overlay = new Overlay(store);
+    Overlay overlay = new Overlay(store, Partitioner.UNKEYED);
     overlays.add(overlay);
     Shard shard =
         new Shard(

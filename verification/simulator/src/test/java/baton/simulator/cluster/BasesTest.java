@@ -10,6 +10,7 @@ import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.state.Change;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import java.nio.ByteBuffer;
@@ -43,7 +44,7 @@ class BasesTest {
     long baseBefore = ControlLogState.read(log).snapshot().orElseThrow().base().number();
 
     // Only its owner counts this key, whichever worker that is.
-    byte[] key = new StateKey("Large", "state").encode();
+    byte[] key = new StateKey("Large", "state").encode(Partitioner.UNKEYED);
     cluster.machines.forEach(it -> it.disk.write(List.of(new Change(key, new byte[1 << 20]))));
     send(cluster, workload.calls().subList(0, 10));
     Snapshot large = ControlLogState.read(log).snapshot().orElseThrow();
@@ -71,7 +72,8 @@ class BasesTest {
     for (int i = 0; i < 100; i++) {
       byte[] value = new byte[100_000];
       random.nextBytes(value);
-      machine.disk.write(List.of(new Change(new StateKey("Large", "k" + i).encode(), value)));
+      machine.disk.write(
+          List.of(new Change(new StateKey("Large", "k" + i).encode(Partitioner.UNKEYED), value)));
     }
     List<LifecycleEvent> notices = new ArrayList<>();
     cluster.noticeObserver = notices::add;

@@ -1095,7 +1095,8 @@ class WitnessTest {
             last.bytesSinceBase(),
             last.storedKinds(),
             List.of(),
-            0);
+            0,
+            last.partitioner());
     long end = last.position();
     Timeline timeline = old.timeline().restoredAt(end, end, end, RESTORE_MICROS);
     Log log = cluster.log.connect(() -> false, () -> {});

@@ -3,6 +3,7 @@ package baton.engine.cluster.control;
 import baton.engine.cluster.format.PartitionRanges;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ClusterVersion;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Partitions;
 import baton.engine.state.Placement;
 import baton.steps.bytes.Tag;
@@ -113,9 +114,9 @@ public record Roster(
     return members().indexOf(member);
   }
 
-  public Placement placement() {
+  public Placement placement(Partitioner partitioner) {
     int[] owners = holders(PartitionAssignment::owned);
-    return new Placement(size(), partition -> owners[partition]);
+    return new Placement(partitioner, size(), partition -> owners[partition]);
   }
 
   /** For each partition, the worker that has it in that role, or {@link #NOBODY}. */

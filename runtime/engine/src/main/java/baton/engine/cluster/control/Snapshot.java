@@ -3,6 +3,7 @@ package baton.engine.cluster.control;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Streams;
+import baton.engine.state.Partitioner;
 import baton.steps.bytes.Tag;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.List;
  * @param checkpoints oldest first, and empty unless {@code keepFeedSeconds} is set
  * @param epochId that of the {@link Timeline}'s epoch before its position. It is zero before
  *     cluster version 17, and in the snapshot that a founding or a restore writes.
+ * @param partitioner the one that placed its keys, which every later snapshot keeps
  */
 @Tag(6)
 public record Snapshot(
@@ -43,7 +45,8 @@ public record Snapshot(
     @Tag(13) long bytesSinceBase,
     @Tag(14) KindSet storedKinds,
     @Tag(15) List<Checkpoint> checkpoints,
-    @Tag(value = 16, since = ClusterVersion.V0_4_0) long epochId)
+    @Tag(value = 16, since = ClusterVersion.V0_4_0) long epochId,
+    @Tag(value = 17, since = ClusterVersion.V0_4_0) Partitioner partitioner)
     implements ControlEntry {
   private static final List<Long> NO_MARKS = Collections.nCopies(Streams.COUNT, 0L);
 
@@ -63,7 +66,7 @@ public record Snapshot(
   }
 
   /** The empty state that a cluster is born with. Its ID must be random, and secret. */
-  public static Snapshot first(long clusterId, long generation) {
+  public static Snapshot first(long clusterId, long generation, Partitioner partitioner) {
     return new Snapshot(
         clusterId,
         clusterId,
@@ -80,7 +83,8 @@ public record Snapshot(
         0,
         KindSet.EMPTY,
         List.of(),
-        0);
+        0,
+        partitioner);
   }
 
   /** Whether its cluster began with a restore from a backup. */

@@ -12,6 +12,7 @@ import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
+import baton.engine.state.Partitioner;
 import java.util.List;
 
 /**
@@ -47,11 +48,10 @@ public final class Founding {
       long claim = new ControlRecord.Claim(logState.generation(), founder).appendTo(log);
       logState = readToTheEnd(log);
       if (logState.code().isEmpty()) {
+        Snapshot first = Snapshot.first(clusterId, claim, partitionerFor(clusterId, version));
         // Every reader ignores this record if another claim has won.
         new ControlRecord.LeaderAppend(
-                claim,
-                claim,
-                List.of(new Restored(deployed, version), Snapshot.first(clusterId, claim)))
+                claim, claim, List.of(new Restored(deployed, version), first))
             .appendTo(log);
         logState = readToTheEnd(log);
       }
@@ -60,6 +60,11 @@ public final class Founding {
       throw new LogUnavailable("another process has claimed the empty log");
     }
     return logState.snapshot().filter(first -> first.clusterId() == clusterId).isPresent();
+  }
+
+  /** Workers that know only the unkeyed one may join a cluster of an earlier version. */
+  private static Partitioner partitionerFor(long clusterId, int version) {
+    return version < ClusterVersion.V0_4_0 ? Partitioner.UNKEYED : Partitioner.keyedBy(clusterId);
   }
 
   private static ControlLogState readToTheEnd(Log log) {

@@ -119,7 +119,7 @@ final class TimerWakes {
   }
 
   void timerSet(StateKey name, long dueMillis) {
-    int partition = Partitions.of(name.key());
+    int partition = index.partitionOf(name);
     cursors[partition] = Math.min(cursors[partition], TimeIndex.rankOf(name, dueMillis));
   }
 
@@ -214,7 +214,7 @@ final class TimerWakes {
       queue.passedOver = new long[Partitions.COUNT];
       Arrays.fill(queue.passedOver, TimeIndex.END);
     }
-    int partition = Partitions.of(name.key());
+    int partition = index.partitionOf(name);
     queue.passedOver[partition] =
         Math.min(queue.passedOver[partition], TimeIndex.rankOf(name, dueMillis));
   }

@@ -9,6 +9,7 @@ import baton.engine.scheduler.wire.ActorCodec;
 import baton.engine.scheduler.wire.ActorMessage;
 import baton.engine.scheduler.wire.Envelope;
 import baton.engine.scheduler.wire.Topology;
+import baton.engine.state.Partitioner;
 import baton.steps.bytes.ByteSlice;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -61,9 +62,10 @@ final class ActorPackets {
   }
 
   /** An actor's address is its role's number times the number of workers, plus its worker. */
-  Topology topology(List<Integer> foreignWorkers) {
+  Topology topology(Partitioner partitioner, List<Integer> foreignWorkers) {
     Roster roster = channel.roster();
-    return new Topology(roster.placement(), workerCount, workerCount, Set.copyOf(foreignWorkers))
+    return new Topology(
+            roster.placement(partitioner), workerCount, workerCount, Set.copyOf(foreignWorkers))
         .sparing(roster.restingMembers().stream().map(roster::indexOf).toList());
   }
 

@@ -40,7 +40,7 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
     this.context = context;
     this.packets = packets;
     this.program = program;
-    owners = context.channel().roster().placement();
+    owners = context.channel().roster().placement(context.snapshot().partitioner());
     budgetBytes = context.settings().tuning().budgetBytes();
     member =
         new ReplayMember(

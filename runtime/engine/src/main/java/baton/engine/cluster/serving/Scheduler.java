@@ -142,7 +142,7 @@ public final class Scheduler {
             context.clock().monotonicNanos(),
             context.ports().platform().idleNanos());
     timer = new WakeTimer(context.jobs());
-    overlay = new Overlay(context.ports().disk());
+    overlay = new Overlay(context.ports().disk(), context.snapshot().partitioner());
     pending = new PendingIndex(overlay);
     cutNumber = context.snapshot().number();
     storedNumber = cutNumber;
@@ -331,7 +331,7 @@ public final class Scheduler {
         SchedulerTuning.within(budgets).with(context.ports().platform().schedulerConstants());
     return new ActorContext(
         program,
-        packets.topology(serve.foreignWorkers()),
+        packets.topology(context.snapshot().partitioner(), serve.foreignWorkers()),
         tuning,
         budgets,
         serve.first(),

@@ -442,7 +442,8 @@ public final class SnapshotCoordinator {
             .epochBefore(done.progress.position())
             .filter(_ -> isAtLeast040())
             .map(Timeline.Epoch::id)
-            .orElse(0L));
+            .orElse(0L),
+        latest.partitioner());
   }
 
   private List<Checkpoint> nextCheckpoints() {

@@ -209,7 +209,7 @@ public final class LocalSnapshotStore {
   /** Brings the disk up to that snapshot, which must be committed. */
   public void follow(Snapshot snapshot) {
     if (target == null) {
-      open(snapshot.clusterId());
+      open(snapshot);
     } else if (target.clusterId() != snapshot.clusterId()) {
       throw new FatalException(
           "The log now belongs to another cluster than when this worker started.");
@@ -304,12 +304,13 @@ public final class LocalSnapshotStore {
     }
   }
 
-  private void open(long clusterId) {
+  private void open(Snapshot snapshot) {
+    long clusterId = snapshot.clusterId();
     record Opened(Optional<String> setAside, Optional<DiskMetadata> found) {}
     jobs.insist(
         _ -> {
           Opened opened =
-              new Opened(witness.setAsideUnlessOf(clusterId), DiskMetadata.claim(disk, clusterId));
+              new Opened(witness.setAsideUnlessOf(clusterId), DiskMetadata.claim(disk, snapshot));
           disk.dropSetAside(clusterId); // The witness has found all of it in the log.
           witness.keepDeploy();
           return opened;
@@ -323,7 +324,7 @@ public final class LocalSnapshotStore {
                 "it held another cluster's data"
                     + opened.setAside().map(", which is set aside in %s"::formatted).orElse(""));
           }
-          watermarks = new PartitionWatermarks(ours.orElse(DiskMetadata.blank(clusterId)));
+          watermarks = new PartitionWatermarks(ours.orElse(DiskMetadata.blank(snapshot)));
           ours.ifPresent(_ -> unfinished.or(watermarks.between(0, 1)));
           finished();
         });

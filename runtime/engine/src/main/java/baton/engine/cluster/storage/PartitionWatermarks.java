@@ -1,6 +1,7 @@
 package baton.engine.cluster.storage;
 
 import baton.engine.cluster.format.PartitionRanges;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Partitions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,10 +16,12 @@ import java.util.TreeMap;
  */
 final class PartitionWatermarks {
   private final long clusterId;
+  private final Partitioner partitioner;
   private final TreeMap<Long, BitSet> partitionsByNumber = new TreeMap<>();
 
   PartitionWatermarks(DiskMetadata metadata) {
     clusterId = metadata.clusterId();
+    partitioner = metadata.partitioner();
     BitSet all = new BitSet();
     all.set(0, Partitions.COUNT);
     partitionsByNumber.put(0L, all);
@@ -66,6 +69,6 @@ final class PartitionWatermarks {
     partitionsByNumber.forEach(
         (number, partitions) ->
             groups.add(new DiskMetadata.Group(number, (BitSet) partitions.clone())));
-    return new DiskMetadata(clusterId, groups);
+    return new DiskMetadata(clusterId, groups, partitioner);
   }
 }

@@ -8,7 +8,7 @@ import baton.engine.batch.Submission;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.SchedulerCounter;
 import baton.engine.scheduler.common.SchedulerCounters;
-import java.nio.ByteBuffer;
+import baton.engine.state.BytesKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +23,7 @@ import java.util.function.ObjLongConsumer;
 public final class SharedReads {
 
   private static final class Group implements ClientRequest {
-    final ByteBuffer call;
+    final BytesKey call;
     final List<ClientRequest> members = new ArrayList<>(1);
 
     /** The reads that wait for the next run, or null. */
@@ -33,7 +33,7 @@ public final class SharedReads {
     long turn;
     long patienceEndNanos;
 
-    Group(ByteBuffer call) {
+    Group(BytesKey call) {
       this.call = call;
     }
 
@@ -63,7 +63,7 @@ public final class SharedReads {
   private final SchedulerCounters counters;
 
   /** The runs that later reads wait for, in the order that they began. */
-  private final LinkedHashMap<ByteBuffer, Group> awaited = new LinkedHashMap<>();
+  private final LinkedHashMap<BytesKey, Group> awaited = new LinkedHashMap<>();
 
   private long turn;
   private int runCount;
@@ -83,7 +83,7 @@ public final class SharedReads {
       return;
     }
     memberCount++;
-    ByteBuffer bytes = ByteBuffer.wrap(call.call());
+    BytesKey bytes = new BytesKey(call.call());
     Group running = awaited.get(bytes);
     Group group =
         running == null ? new Group(bytes) : hasLeft(running) ? nextAfter(running) : running;

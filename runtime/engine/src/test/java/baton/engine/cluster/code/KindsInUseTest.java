@@ -7,6 +7,7 @@ import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.state.Change;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ class KindsInUseTest {
         byte[] form = random.nextInt(3) == 0 ? null : new byte[] {(byte) random.nextInt(KINDS)};
         lastForms.put(key, form);
         Chunk.Packer packer = new Chunk.Packer();
-        packer.addHot(new Change(new StateKey("Job", key).encode(), form));
+        packer.addHot(new Change(new StateKey("Job", key).encode(Partitioner.UNKEYED), form));
         parts.addAll(Chunk.appendAll(log, Streams.CODE, packer.take()));
       }
       BitSet kinds = new BitSet();

@@ -10,6 +10,7 @@ import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.pending.PendingIndex;
 import baton.engine.state.Overlay;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import baton.steps.PendingEffect;
@@ -68,7 +69,7 @@ class EffectDeliveriesTest implements EffectReceivers {
               decodings++;
               return List.copyOf(pending);
             });
-    overlay = new Overlay(_ -> null);
+    overlay = new Overlay(_ -> null, Partitioner.UNKEYED);
     overlay.write(MAILER, new PendingSummary(PendingSummary.NONE, 1, 1).appendTo(new byte[1]));
     index = new PendingIndex(overlay);
     clock = new WorkerClock(platform);
@@ -116,7 +117,7 @@ class EffectDeliveriesTest implements EffectReceivers {
   @Test
   void anEffectBehindMoreFailingOnesThanAQueueHoldsIsTried() {
     send("Mail", 4_000, "x".repeat(10_000));
-    start(new int[] {Partitions.of(MAILER.key())});
+    start(new int[] {Partitioner.UNKEYED.partitionOf(MAILER.key())});
     index.update(MAILER, PendingSummary.NOTHING, new PendingSummary(PendingSummary.NONE, 1, 1));
     failEverythingFor(600_000);
 

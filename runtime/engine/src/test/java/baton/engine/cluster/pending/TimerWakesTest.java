@@ -8,7 +8,7 @@ import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.pending.PendingIndex;
 import baton.engine.state.Overlay;
-import baton.engine.state.Partitions;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import baton.steps.PendingSummary;
 import baton.steps.calls.InternalCall;
@@ -32,7 +32,7 @@ class TimerWakesTest {
       (Platform)
           Proxy.newProxyInstance(
               Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (_, _, _) -> 0L);
-  private final PendingIndex index = new PendingIndex(new Overlay(_ -> null));
+  private final PendingIndex index = new PendingIndex(new Overlay(_ -> null, Partitioner.UNKEYED));
   private final Map<StateKey, Long> timers = new HashMap<>();
   private final Map<StateKey, Consumer<SubmissionReply>> submitted = new HashMap<>();
   private final Random random = new Random(1);
@@ -100,7 +100,7 @@ class TimerWakesTest {
   private void set(String typeName, long dueMillis) {
     do {
       nextKey++;
-    } while (Partitions.of("k" + nextKey) >= PARTITIONS);
+    } while (Partitioner.UNKEYED.partitionOf("k" + nextKey) >= PARTITIONS);
     StateKey name = new StateKey(typeName, "k" + nextKey);
     timers.put(name, dueMillis);
     index.update(name, PendingSummary.NOTHING, dueAt(dueMillis));

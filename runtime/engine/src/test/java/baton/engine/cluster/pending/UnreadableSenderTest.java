@@ -8,7 +8,7 @@ import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.pending.PendingIndex;
 import baton.engine.state.Overlay;
-import baton.engine.state.Partitions;
+import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import baton.steps.PendingSummary;
 import baton.steps.Runner;
@@ -26,7 +26,7 @@ class UnreadableSenderTest {
   @Test
   void aSenderThatCannotBeDecodedFailsOnlyItsOwnDeliveries() {
     PendingSummary pending = new PendingSummary(PendingSummary.NONE, 5, 0);
-    Overlay overlay = new Overlay(_ -> null);
+    Overlay overlay = new Overlay(_ -> null, Partitioner.UNKEYED);
     overlay.write(SENDER, pending.appendTo(new byte[1]));
     PendingIndex index = new PendingIndex(overlay);
     index.update(SENDER, PendingSummary.NOTHING, pending);
@@ -41,7 +41,7 @@ class UnreadableSenderTest {
     Program program =
         fake(Program.class, method -> method.getName().equals("newRunner") ? decoder : List.of());
     Telemetry telemetry = new Telemetry(platform, Long.MAX_VALUE);
-    int[] owned = {Partitions.of("o")};
+    int[] owned = {Partitioner.UNKEYED.partitionOf("o")};
     EffectDeliveries deliveries =
         new EffectDeliveries(
             1,

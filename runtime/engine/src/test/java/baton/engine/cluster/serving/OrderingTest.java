@@ -23,6 +23,7 @@ import baton.engine.scheduler.wire.ActorMessage;
 import baton.engine.scheduler.wire.ActorOutbox;
 import baton.engine.scheduler.wire.Topology;
 import baton.engine.settings.Tuning;
+import baton.engine.state.Partitioner;
 import baton.steps.program.Program;
 import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Proxy;
@@ -48,7 +49,7 @@ class OrderingTest {
               });
   private final ActorPackets packets =
       new ActorPackets(channel, Tuning.DEFAULT.maxWorkersWithoutHubs());
-  private final Topology topology = packets.topology(List.of());
+  private final Topology topology = packets.topology(Partitioner.UNKEYED, List.of());
   private final Ordering ordering = newOrdering();
 
   @Test
@@ -115,7 +116,7 @@ class OrderingTest {
                 new Jobs(clock, telemetry, zeros),
                 channel,
                 /* admission= */ null,
-                Snapshot.first(1, 1),
+                Snapshot.first(1, 1, Partitioner.UNKEYED),
                 _ -> {}),
             packets,
             serve ->
@@ -129,7 +130,7 @@ class OrderingTest {
             () -> CompilerRelease.NEWEST,
             /* replayHere= */ _ -> {},
             /* controlLog= */ null,
-            new StreamOffsets(Snapshot.first(1, 1)),
+            new StreamOffsets(Snapshot.first(1, 1, Partitioner.UNKEYED)),
             ControlLogState.read(new MemoryLog()),
             new ClusterClock(clock, telemetry));
     leader.heard(0, new SchedulerControl.MemoryBudget(1 << 20, "usual", 1 << 30));

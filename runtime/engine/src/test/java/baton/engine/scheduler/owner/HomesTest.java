@@ -8,6 +8,7 @@ import baton.engine.scheduler.common.SchedulerCounters;
 import baton.engine.scheduler.wire.KeyTypes;
 import baton.engine.scheduler.wire.WrittenVersion;
 import baton.engine.state.Overlay;
+import baton.engine.state.Partitioner;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ class HomesTest {
   private static final int UNSETTLED = 10;
 
   private final EntityType record = new KeyTypes(List.of()).record();
-  private final Overlay overlay = new Overlay(_ -> null);
+  private final Overlay overlay = new Overlay(_ -> null, Partitioner.UNKEYED);
   private final Homes homes =
       new Homes(overlay, new PendingIndex(overlay), 0, 1 << 15, new SchedulerCounters());
 
@@ -51,7 +52,7 @@ class HomesTest {
 
   @Test
   void aGroupOfMessagesHoldsNoLargeValueUntilItIsLent() {
-    Overlay large = new Overlay(_ -> new byte[1 << 20]);
+    Overlay large = new Overlay(_ -> new byte[1 << 20], Partitioner.UNKEYED);
     Homes ofLarge = new Homes(large, new PendingIndex(large), 0, 1 << 15, new SchedulerCounters());
     List<Home> named = new ArrayList<>(List.of(ofLarge.get(record, "alone")));
     for (int i = 0; i < 8; i++) {

@@ -2,6 +2,7 @@ package baton.server.http.watch;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.state.BytesKey;
 import baton.server.http.backend.Backend;
 import baton.server.http.backend.CallGroup;
 import baton.server.http.exchange.BodyStream;
@@ -12,7 +13,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,7 +37,13 @@ public final class WatchTable implements AutoCloseable {
   private static final long CLIENT = Long.MAX_VALUE;
 
   /** A call's bytes mean something only to the program that encoded them. */
-  private record Key(Program program, ByteBuffer call) {}
+  /** It is comparable for the same reason as its call. */
+  private record Key(Program program, BytesKey call) implements Comparable<Key> {
+    @Override
+    public int compareTo(Key other) {
+      return call.compareTo(other.call);
+    }
+  }
 
   private final Backend backend;
   private final Semaphore places;
@@ -93,7 +99,7 @@ public final class WatchTable implements AutoCloseable {
       stream.abort();
       return;
     }
-    Key key = new Key(program, ByteBuffer.wrap(call));
+    Key key = new Key(program, new BytesKey(call));
     post(
         () -> {
           long now = System.nanoTime();
@@ -149,7 +155,7 @@ public final class WatchTable implements AutoCloseable {
     CallGroup callGroup =
         new CallGroup(
             CLIENT,
-            List.of(Submission.Call.read(key.call().array())),
+            List.of(Submission.Call.read(key.call().bytes())),
             key.program().catalogue(),
             all -> post(() -> read.readEnded(all.reply(0), System.nanoTime())));
     if (!backend.submit(callGroup)) {
