@@ -20,6 +20,9 @@ Three rounds of rules for that each left a silent wrong value, and [an independe
 `ArgumentFlow` and `SharedPart` are deleted, with the search for the body's start. In a method, a new field gets its value by the rule and the code that apply without a migration.
 The price is that a field which the method must assign cannot be `final` until the method is deleted. Two checks catch what an author forgets: an unused parameter, and a superclass's migration that is not called.
 
+Any assignment used to satisfy the review, so with `int b = a * 2` the migration `b += 1` stored 1. Now Java's rule of definite assignment applies to such a field (`DefiniteAssignment`).
+It follows calls on the object itself, and goes by the class hierarchy for reads. So it refuses a static helper that assigns the field, and a read of that field in another object. A plain assignment at the top answers both.
+
 ## Cycles
 
 The old check compared the fields that a migration may read with those that a holder's migration fills. It missed objects of the same class, siblings, and fields that stay but change.

@@ -80,7 +80,7 @@ final class ClassMigration {
     return HiddenMembers.isField(name) || FieldUses.isOuter(name);
   }
 
-  /** Whether the migration is a method that may assign that field of the successor. */
+  /** Whether the migration is a method that gives that field of the successor its first value. */
   boolean assigns(Field field) {
     return exists() && List.of(migration.assigned()).contains(field.getName());
   }

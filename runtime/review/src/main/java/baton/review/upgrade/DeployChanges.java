@@ -365,9 +365,12 @@ public final class DeployChanges {
       return true;
     } else if (change.exists() && problem != null) {
       obstacles.add(
-          "%s is new, and %s, so the migration must assign it. It cannot be final, or a val, while that method is there."
+          "%s is new, and %s, so the migration must assign it: on every path, and before any code that may read it. It cannot be final, or a val, while that method is there."
               .formatted(fullName, problem));
       return false;
+    } else if (change.exists()) {
+      sentences.add("Adds %s, which is %s as the migration begins.".formatted(fullName, empty));
+      return true;
     }
     boolean hasNoOtherWay = !canHaveMigration(successor);
     if (problem == null

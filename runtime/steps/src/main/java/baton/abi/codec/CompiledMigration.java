@@ -26,7 +26,7 @@ public @interface CompiledMigration {
   /** The old field that each parameter takes. It is empty for a key, and for one that gets null. */
   String[] parameters();
 
-  /** The fields of the class that a method may assign. */
+  /** The fields of the class that a method assigns on every path, before it may read them. */
   String[] assigned();
 
   /** The superclasses that have a migration which this one does not call. */

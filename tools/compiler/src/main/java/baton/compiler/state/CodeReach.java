@@ -43,7 +43,7 @@ public final class CodeReach {
   private final Set<Object> seen = new HashSet<>();
   private final Deque<AbstractInsnNode> open;
 
-  private CodeReach(Application application, Collection<AbstractInsnNode> start) {
+  CodeReach(Application application, Collection<AbstractInsnNode> start) {
     hierarchy = application.hierarchy();
     open = new ArrayDeque<>(start);
     while (open.poll() instanceof AbstractInsnNode instruction) {

@@ -25,6 +25,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 
 /** What a migration of stored objects may do, itself or through what it calls. */
 public final class MigrationReach {
+  private final Application application;
   private final Hierarchy hierarchy;
   private final Method migration;
   private final List<Field> ownFields;
@@ -32,6 +33,7 @@ public final class MigrationReach {
   private final List<Method> methods;
 
   public MigrationReach(Application application, Method migration) {
+    this.application = application;
     this.migration = migration;
     hierarchy = application.hierarchy();
     ownFields = TypeUse.instanceFields(application, migration.owner().name);
@@ -86,6 +88,7 @@ public final class MigrationReach {
         "assigned",
         ownFields.stream()
             .filter(assignedFields()::contains)
+            .filter(each -> new DefiniteAssignment(application, each).holdsIn(migration))
             .map(each -> each.node().name)
             .toList(),
         "skipped",

@@ -96,9 +96,9 @@ class MigrationsTest {
           «¦long limit;»
           long count;
           final int[] seats = new int[2];
-          Account(String key) { super(key); count = «5¦0»; Arrays.fill(seats, «9¦-1»); «¦prepare(this);» }
-          «¦static void prepare(Account account) { account.limit = 500; }
-          @Migration(2) private void migrate() { prepare(this); limit += count; }»
+          Account(String key) { super(key); count = «5¦0»; Arrays.fill(seats, «9¦-1»); «¦prepare();» }
+          «¦void prepare() { limit = 500; }
+          @Migration(2) private void migrate() { prepare(); limit += count; }»
           String show() { return Arrays.toString(seats) + count«¦ + " " + limit»; }
         }
         """,
@@ -368,6 +368,51 @@ class MigrationsTest {
         }
         """;
     assertThat(refusalOf(source.replace("MIGRATION", migration))).contains(reason);
+  }
+
+  private static final String COMPUTED =
+      """
+      class Account extends Entity {
+        int a = 5;
+        «¦int b = a * 2;»
+        Account(String key) { super(key); }
+        «¦@Migration(2) void migrate() { BODY }
+        private void set() { b = twice(); }
+        private void setIfLarge() { if (a > 9) { set(); } }
+        private void add() { b++; }
+        private int twice() { return a * 2; }»
+        String show() { return "" + «a¦b»; }
+      }
+      """;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "b += 1;",
+        "add();",
+        "a += b; b = 1;",
+        "if (a > 9) { b = 1; }",
+        "setIfLarge();",
+        "for (int i = 9; i < a; i++) { b = i; }",
+        "try { b = 1 / (a - 5); } catch (ArithmeticException e) { a = 0; }",
+        "Runnable bump = () -> b++; bump.run(); b = 1;"
+      })
+  void aComputedFieldMayNotShowItsZero(String body) {
+    assertThat(refusalOf(COMPUTED.replace("BODY", body)))
+        .contains("Account.b is new", "on every path");
+    assertThat(show()).isEqualTo("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "b = twice(); b += 1;",
+        "set(); add();",
+        "if (a > 9) { b = 1; } else { b = 11; }",
+        "if (a > 9) { throw new IllegalStateException(); } b = 11;"
+      })
+  void aComputedFieldMayBeUsedOnceItIsAssigned(String body) {
+    assertMigrates(COMPUTED.replace("BODY", body), "11");
   }
 
   @Test
