@@ -80,7 +80,7 @@ The issue asked for recent logged calls. The log's tail holds 0.7 s of them on a
   With three cores for each worker, the pauses came to 3 and 6 s.
 - **Never in a busy cluster.** On sixteen machines a worker that had been sent to rest had no work, so it rehearsed in the middle of the sale, and had the others scan their stores. The cluster's position now counts too, and a busy worker gives a scan up.
 - **Not on a small heap.** It held about 65 MB, and asks for 1.2 GB free. That also keeps it out of the tests that start small workers on a crowded machine.
-- **Later after real load,** by up to 45 s, since that worker is mostly warm, and a measurement of lone calls often follows.
+- **Later after each interruption,** by up to 45 s. The first rule waited that long after many real calls, which seemed to have warmed the worker. But the calls that load a shop warm nothing of its checkout, so at scale 1 most of the last quiet minute went unused.
 - **Again when a new kind of object is stored,** since a cluster is often loaded after its first rehearsal.
 
 Threads, file descriptors and direct memory were back at their levels after 15 rounds with TLS on both ports.

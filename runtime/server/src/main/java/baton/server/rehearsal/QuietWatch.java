@@ -1,24 +1,23 @@
 package baton.server.rehearsal;
 
 import baton.engine.cluster.WorkerStatus;
-import baton.engine.cluster.admission.AdmissionQueue;
 import baton.server.worker.LoadWatch;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** Tells whether the real worker has been quiet for long enough to rehearse. For one thread. */
+/**
+ * Tells whether the real worker has been quiet for long enough to rehearse. Each quiet spell that
+ * load ends doubles that time, until the code changes, since a rehearsal that is cut short has
+ * scanned the stores for nothing. For one thread.
+ */
 final class QuietWatch {
   private static final Duration MIN_LULL = Duration.ofSeconds(3);
   private static final Duration MAX_LULL = Duration.ofSeconds(45);
-
-  /** Real calls warm a worker too, so after many of them it is in no hurry. */
-  private static final Duration LULL_FOR_A_CALL = Duration.ofNanos(100_000);
 
   private final Supplier<WorkerStatus> statuses;
   private final LoadWatch load;
   private long busyNanos;
   private long lullNanos = MIN_LULL.toNanos();
-  private long answeredBefore;
   private String codeHash = "";
 
   /** The supplier may give null. */
@@ -37,13 +36,13 @@ final class QuietWatch {
     // A worker has no hash between two generations.
     if (!status.codeHash().isEmpty() && !status.codeHash().equals(codeHash)) {
       codeHash = status.codeHash();
-      answeredBefore = answeredIn(status);
       lullNanos = MIN_LULL.toNanos();
     }
     if (load.isBusy(nowNanos)) {
+      if (nowNanos - busyNanos >= lullNanos) {
+        lullNanos = Math.min(2 * lullNanos, MAX_LULL.toNanos());
+      }
       busyNanos = nowNanos;
-      long earnedNanos = LULL_FOR_A_CALL.toNanos() * (answeredIn(status) - answeredBefore);
-      lullNanos = Math.clamp(earnedNanos, MIN_LULL.toNanos(), MAX_LULL.toNanos());
     }
     return nowNanos - busyNanos >= lullNanos;
   }
@@ -51,9 +50,5 @@ final class QuietWatch {
   /** Once this is false, it stays so. */
   boolean isQuietSince(long sinceNanos, long nowNanos) {
     return isQuiet(nowNanos) && busyNanos - sinceNanos < 0;
-  }
-
-  private static long answeredIn(WorkerStatus status) {
-    return status.counters().getOrDefault(AdmissionQueue.ANSWERED, 0L);
   }
 }

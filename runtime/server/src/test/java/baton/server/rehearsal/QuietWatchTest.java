@@ -28,7 +28,7 @@ class QuietWatchTest {
 
     assertThat(step(5_000, 5_000)).isFalse();
 
-    assertThat(isQuietAfter(4, 0, 0)).isTrue();
+    assertThat(isQuietAfter(7, 0, 0)).isTrue();
     assertThat(watch.isQuietSince(begunNanos, nowNanos)).isFalse();
   }
 
@@ -42,8 +42,17 @@ class QuietWatchTest {
   }
 
   @Test
-  void manyRealCallsPutItOffUnlessTheCodeIsNew() {
-    isQuietAfter(30, 20_000, 200_000);
+  void oneLongLoadDoesNotPutItOff() {
+    isQuietAfter(60, 20_000, 200_000);
+    assertThat(isQuietAfter(4, 0, 0)).isTrue();
+  }
+
+  @Test
+  void burstsPutItOffUnlessTheCodeIsNew() {
+    for (int burst = 0; burst < 6; burst++) {
+      assertThat(isQuietAfter(46, 0, 0)).isTrue();
+      isQuietAfter(1, 20_000, 200_000);
+    }
     assertThat(isQuietAfter(40, 0, 0)).isFalse();
     assertThat(isQuietAfter(6, 0, 0)).isTrue();
 
