@@ -21,7 +21,7 @@ Three rounds of rules for that each left a silent wrong value, and [an independe
 The price is that a field which the method must assign cannot be `final` until the method is deleted. Two checks catch what an author forgets: an unused parameter, and a superclass's migration that is not called.
 
 Any assignment used to satisfy the review, so with `int b = a * 2` the migration `b += 1` stored 1. Now Java's rule of definite assignment applies to such a field (`DefiniteAssignment`).
-It follows calls on the object itself, and goes by the class hierarchy for reads. So it refuses a static helper that assigns the field, and a read of that field in another object. A plain assignment at the top answers both.
+It follows the object into calls, and goes by the class hierarchy for reads. So it also refuses an early read of that field in another object, which a plain assignment at the top answers.
 
 ## Cycles
 

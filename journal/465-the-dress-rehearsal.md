@@ -59,7 +59,7 @@ Simply not noting would have left that branch unseen, and the first real order w
 | **Ask the owner's disk, key by key** | Built, on the connections that pings use. The script is run once in order, and what it used becomes the first snapshot of each round |
 
 Only a scan of a whole store finds its rare classes, and those are the hot ones. It took 0.4 s for 700,000 entities, and stops at 15 s.
-Between machines each fetch takes a round trip, so some scripts had only a few thousand calls, and their rehearsals ended after 52,000. A script now stops taking new keys after 2 s of fetching, and a rehearsal does not end by itself before 250,000 calls.
+Between machines each fetch takes a round trip, so some scripts had only a few thousand calls, and their rehearsals ended after 52,000. A rehearsal therefore does not end by itself before 250,000 calls. A limit on the time for new keys did not help, and [500 calls now share each fetch](550-stolen-time.md).
 Our first version left the index of timers out of that snapshot, and the first reservation stopped the scratch cluster.
 
 ## Which calls
@@ -80,7 +80,7 @@ The issue asked for recent logged calls. The log's tail holds 0.7 s of them on a
   With three cores for each worker, the pauses came to 3 and 6 s.
 - **Never in a busy cluster.** On sixteen machines a worker that had been sent to rest had no work, so it rehearsed in the middle of the sale, and had the others scan their stores. The cluster's position now counts too, and a busy worker gives a scan up.
 - **Not on a small heap.** It held about 65 MB, and asks for 1.2 GB free. That also keeps it out of the tests that start small workers on a crowded machine.
-- **Later after each interruption,** by up to 45 s. The first rule waited that long after many real calls, which seemed to have warmed the worker. But the calls that load a shop warm nothing of its checkout, so at scale 1 most of the last quiet minute went unused.
+- **Later after each interruption,** by up to 45 s. The first rule waited that long after many real calls, which seemed to have warmed the worker. But the calls that load a shop warm nothing of its checkout.
 - **Again when a new kind of object is stored,** since a cluster is often loaded after its first rehearsal.
 
 Threads, file descriptors and direct memory were back at their levels after 15 rounds with TLS on both ports.

@@ -75,8 +75,8 @@ final class KeyPools {
     };
   }
 
-  void reachFurther() {
-    reach++;
+  void reachAll() {
+    reach = MAX_KEYS_OF_A_TYPE;
   }
 
   String freshText() {

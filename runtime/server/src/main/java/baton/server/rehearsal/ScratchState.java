@@ -21,15 +21,20 @@ import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Runs calls one at a time, on copies of the real entities, which it fetches as they are needed.
+ * Runs calls one at a time, on copies of the real entities, which it fetches as they are needed. A
+ * fetch takes a round trip, so many calls can share one.
  */
 final class ScratchState implements Host {
   /**
@@ -68,7 +73,7 @@ final class ScratchState implements Host {
 
   private final Program program;
   private final Runner runner;
-  private final Function<StateKey, Optional<byte[]>> real;
+  private final Function<Set<StateKey>, Map<StateKey, byte[]>> real;
 
   /** What a script's cluster begins with. */
   private final Map<StateKey, Optional<byte[]>> initial = new HashMap<>();
@@ -76,19 +81,55 @@ final class ScratchState implements Host {
   private final Map<StateKey, Optional<byte[]>> changed = new HashMap<>();
   private final Map<StateKey, UsedCell> cells = new LinkedHashMap<>();
   private long sizeBytes;
-  private long fetchNanos;
   private String requestId;
   private int maxEntityCount;
+  private boolean fetchesAtOnce;
 
-  ScratchState(Program program, Function<StateKey, Optional<byte[]>> real) {
+  /** The entity for want of which the last run stopped, or null. */
+  private StateKey missed;
+
+  /** The function gives the values of those keys that have one. */
+  ScratchState(Program program, Function<Set<StateKey>, Map<StateKey, byte[]>> real) {
     this.program = program;
     this.real = real;
     runner = program.newRunner(this);
   }
 
-  /** How long in all it has waited for real entities. */
-  long fetchNanos() {
-    return fetchNanos;
+  /**
+   * Runs those calls in some order, and hands on each trial at once. A call that meets an entity
+   * which is not here begins again after the others, and they all share one fetch.
+   */
+  void runAll(
+      List<ScriptedCall> calls,
+      Supplier<String> newIds,
+      BooleanSupplier mayGoOn,
+      BiConsumer<ScriptedCall, Trial> listener) {
+    // A call keeps its ID, or a key that it derives from that would be missed at every try.
+    List<Map.Entry<ScriptedCall, String>> open =
+        calls.stream().map(call -> Map.entry(call, newIds.get())).toList();
+    while (!open.isEmpty()) {
+      List<Map.Entry<ScriptedCall, String>> stopped = new ArrayList<>();
+      Set<StateKey> wanted = new HashSet<>();
+      for (Map.Entry<ScriptedCall, String> call : open) {
+        if (!mayGoOn.getAsBoolean()) {
+          return;
+        }
+        Optional<Trial> trial = run(call.getKey(), call.getValue(), MAX_ENTITIES_OF_A_CALL, false);
+        if (missed == null) {
+          trial.ifPresent(whole -> listener.accept(call.getKey(), whole));
+        } else {
+          stopped.add(call);
+          wanted.add(missed);
+        }
+      }
+      fetch(wanted);
+      open = stopped;
+    }
+  }
+
+  private void fetch(Set<StateKey> keys) {
+    Map<StateKey, byte[]> values = keys.isEmpty() ? Map.of() : real.apply(keys);
+    keys.forEach(key -> put(initial, key, Optional.ofNullable(values.get(key))));
   }
 
   boolean isFull() {
@@ -97,15 +138,17 @@ final class ScratchState implements Host {
 
   /** Empty if the call does not fit its workflow, or is too large for a rehearsal. */
   Optional<Trial> run(ScriptedCall call, String newId) {
-    return run(call, newId, MAX_ENTITIES_OF_A_CALL);
+    return run(call, newId, MAX_ENTITIES_OF_A_CALL, true);
   }
 
   /** The same for a call that may be bulk work. */
   Optional<Trial> runLoading(ScriptedCall call, String newId) {
-    return run(call, newId, LIMITS.calls());
+    return run(call, newId, LIMITS.calls(), true);
   }
 
-  private Optional<Trial> run(ScriptedCall call, String newId, int maxCount) {
+  private Optional<Trial> run(ScriptedCall call, String newId, int maxCount, boolean fetches) {
+    fetchesAtOnce = fetches;
+    missed = null;
     maxEntityCount = maxCount;
     cells.clear();
     requestId = newId;
@@ -204,7 +247,9 @@ final class ScratchState implements Host {
   @Override
   public UsedCell enter(EntityType type, String key) {
     StateKey name = new StateKey(type.name(), key);
-    if (!cells.containsKey(name) && cells.size() < maxEntityCount) {
+    if (!fetchesAtOnce && isUnknown(name)) {
+      missed = name;
+    } else if (!cells.containsKey(name) && cells.size() < maxEntityCount) {
       UsedCell cell = new UsedCell(type, key);
       cell.before = valueOf(name).orElse(null);
       cell.entity = cell.before == null ? null : runner.decode(type, key, cell.before);
@@ -226,15 +271,14 @@ final class ScratchState implements Host {
   public void reenter(Cell cell) {}
 
   private Optional<byte[]> valueOf(StateKey key) {
-    if (changed.containsKey(key)) {
-      return changed.get(key);
-    } else if (key.key().contains(requestId)) {
-      return Optional.empty(); // It is new, which saves most calls a question to another worker.
-    } else if (!initial.containsKey(key)) {
-      long startNanos = System.nanoTime();
-      put(initial, key, real.apply(key));
-      fetchNanos += System.nanoTime() - startNanos;
+    if (isUnknown(key)) {
+      fetch(Set.of(key));
     }
-    return initial.get(key);
+    return changed.getOrDefault(key, initial.getOrDefault(key, Optional.empty()));
+  }
+
+  /** A key that holds the request's ID is new, which saves most calls a fetch. */
+  private boolean isUnknown(StateKey key) {
+    return !changed.containsKey(key) && !initial.containsKey(key) && !key.key().contains(requestId);
   }
 }

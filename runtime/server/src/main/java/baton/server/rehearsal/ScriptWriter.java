@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Writes a script: an uneven load in which most calls commit. It runs each call as it adds it, and
@@ -31,6 +32,7 @@ final class ScriptWriter {
 
   private static final int TRIES_OF_A_WORKFLOW = 150;
   private static final int CALLS_FOR_AN_ABORT = 20;
+  private static final int CALLS_THAT_SHARE_FETCHES = 500;
 
   // The rarest class among a call's keys is the one that its callers meet at. One key of it is hot,
   // a few more are busy, and all of them change now and then, as when another event goes on sale.
@@ -47,6 +49,8 @@ final class ScriptWriter {
   private final ScratchState state;
   private final PatternSearch search;
   private final List<ScriptedCall> calls = new ArrayList<>();
+  private int trialCount;
+  private int abortCount;
 
   /** Once the pace forbids it, it soon ends with a script that is of no use. */
   ScriptWriter(
@@ -122,21 +126,24 @@ final class ScriptWriter {
 
   private void addCalls(Lottery<CallPattern> patterns) {
     BooleanSupplier mayWrite = beginStage();
-    long lastFetchNanos = state.fetchNanos() + effort.longestStage.toNanos() / 4;
-    int abortCount = 0;
-    // Where nearly all calls abort, so will those of the script.
-    for (int tries = 0; calls.size() < effort.callCount && mayWrite.getAsBoolean(); tries++) {
-      if (state.fetchNanos() < lastFetchNanos) {
-        pools.reachFurther(); // Over slow links, a long script is worth more than many keys.
-      }
-      ScriptedCall call = callOf(patterns.draw());
-      if (state.run(call, pools.freshText()).orElse(null) instanceof ScratchState.Trial trial
-          && (trial.hasCommitted() || abortCount <= tries / CALLS_FOR_AN_ABORT)) {
-        abortCount += trial.hasCommitted() ? 0 : 1;
-        state.apply(trial);
-        calls.add(call);
-      }
+    pools.reachAll();
+    while (calls.size() < effort.callCount && mayWrite.getAsBoolean()) {
+      List<ScriptedCall> group =
+          Stream.generate(() -> callOf(patterns.draw()))
+              .limit(Math.min(CALLS_THAT_SHARE_FETCHES, effort.callCount - calls.size()))
+              .toList();
+      state.runAll(group, pools::freshText, mayWrite, this::consider);
     }
+  }
+
+  /** Where nearly all calls abort, so will those of the script. */
+  private void consider(ScriptedCall call, ScratchState.Trial trial) {
+    if (trial.hasCommitted() || abortCount <= trialCount / CALLS_FOR_AN_ABORT) {
+      abortCount += trial.hasCommitted() ? 0 : 1;
+      state.apply(trial);
+      calls.add(call);
+    }
+    trialCount++;
   }
 
   private ScriptedCall callOf(CallPattern pattern) {

@@ -1,5 +1,10 @@
 package baton.server.worker;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toMap;
+
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.format.ProtoCodec;
@@ -21,8 +26,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -42,6 +48,7 @@ public final class StateSampler {
   private static final int MAX_KEY_CHARS = 64;
   private static final int MAX_KEYS_IN_AN_ANSWER = 8_192;
   private static final int MAX_VALUE_BYTES = 256 << 10;
+  private static final int MAX_ANSWER_BYTES = 2 << 20;
   private static final int MAX_WAITING_QUESTIONS = 256;
 
   /** Only a whole scan finds the rare types, and those are the likeliest to be hot. */
@@ -58,7 +65,9 @@ public final class StateSampler {
 
   private record KeysQuestion(@Tag(1) int maxOfAType) {}
 
-  private record Bytes(@Tag(1) byte[] bytes) {}
+  private record ValuesQuestion(@Tag(1) List<byte[]> keys) {}
+
+  private record Entry(@Tag(1) byte[] key, @Tag(2) byte[] value) {}
 
   private static final PeerQuery.Format<KeysQuestion, Keys> KEYS =
       new PeerQuery.Format<>(
@@ -67,12 +76,12 @@ public final class StateSampler {
           ProtoCodec.of(KeysQuestion.class),
           ProtoCodec.of(Keys.class));
 
-  private static final PeerQuery.Format<Bytes, Bytes> VALUE =
+  private static final PeerQuery.Format<ValuesQuestion, Entry> VALUES =
       new PeerQuery.Format<>(
           0x3F65_756C_6176_00FFL,
           0x2165_756C_6176_00FFL,
-          ProtoCodec.of(Bytes.class),
-          ProtoCodec.of(Bytes.class));
+          ProtoCodec.of(ValuesQuestion.class),
+          ProtoCodec.of(Entry.class));
 
   /** The stores of one generation's members. Its methods block. */
   public final class View {
@@ -96,13 +105,21 @@ public final class StateSampler {
       return keysQuery.ask(asked, new KeysQuestion(2 * KEYS_OF_A_TYPE / asked.size())).join();
     }
 
-    /** Empty also if it is large, or its owner does not answer. */
-    public Optional<byte[]> read(StateKey key) {
-      ClusterMember owner = roster.member(placement.ownerOf(key.key()));
-      List<ClusterMember> owners = answersQuestions(owner) ? List.of(owner) : List.of();
-      return valueQuery.ask(owners, new Bytes(key.encode(partitioner))).join().items().stream()
-          .findFirst()
-          .map(Bytes::bytes);
+    /** Asks all their owners at once. It leaves out what is large, or has a silent owner. */
+    public Map<StateKey, byte[]> read(Set<StateKey> keys) {
+      Map<ClusterMember, List<byte[]>> keysByOwner =
+          keys.stream()
+              .collect(
+                  groupingBy(
+                      key -> roster.member(placement.ownerOf(key.key())),
+                      mapping(key -> key.encode(partitioner), toList())));
+      keysByOwner.keySet().removeIf(owner -> !answersQuestions(owner));
+      List<CompletableFuture<PeerQuery.Answers<Entry>>> answers = new ArrayList<>();
+      keysByOwner.forEach(
+          (owner, own) -> answers.add(valuesQuery.ask(List.of(owner), new ValuesQuestion(own))));
+      return answers.stream()
+          .flatMap(answer -> answer.join().items().stream())
+          .collect(toMap(entry -> StateKey.decode(entry.key()), Entry::value));
     }
 
     private static boolean answersQuestions(ClusterMember member) {
@@ -113,7 +130,7 @@ public final class StateSampler {
   private final Disk disk;
   private final Supplier<WorkerStatus> statuses;
   private final PeerQuery<KeysQuestion, Keys> keysQuery;
-  private final PeerQuery<Bytes, Bytes> valueQuery;
+  private final PeerQuery<ValuesQuestion, Entry> valuesQuery;
   private final Executor scanner = newThread();
   private final Executor reader = newThread();
 
@@ -130,7 +147,7 @@ public final class StateSampler {
     this.disk = disk;
     this.statuses = statuses;
     keysQuery = new PeerQuery<>(KEYS, this::answerKeys, self, sender);
-    valueQuery = new PeerQuery<>(VALUE, this::answerValue, self, sender);
+    valuesQuery = new PeerQuery<>(VALUES, this::answerValues, self, sender);
   }
 
   /** A question that finds the queue full gets no answer. */
@@ -152,17 +169,24 @@ public final class StateSampler {
   /** Returns false if the peer message is none of its questions or answers. */
   boolean receive(String fromAddress, byte[] peerMessage) {
     return keysQuery.receive(fromAddress, peerMessage)
-        || valueQuery.receive(fromAddress, peerMessage);
+        || valuesQuery.receive(fromAddress, peerMessage);
   }
 
-  private void answerValue(Bytes key, Consumer<List<Bytes>> answer) {
+  private void answerValues(ValuesQuestion question, Consumer<List<Entry>> answer) {
     readDisk(
         reader,
-        () ->
-            answer.accept(
-                disk.read(key.bytes()) instanceof byte[] value && value.length <= MAX_VALUE_BYTES
-                    ? List.of(new Bytes(value))
-                    : List.of()));
+        () -> {
+          List<Entry> entries = new ArrayList<>();
+          int leftBytes = MAX_ANSWER_BYTES;
+          for (byte[] key : question.keys()) {
+            if (disk.read(key) instanceof byte[] value
+                && value.length <= Math.min(MAX_VALUE_BYTES, leftBytes)) {
+              entries.add(new Entry(key, value));
+              leftBytes -= value.length;
+            }
+          }
+          answer.accept(entries);
+        });
   }
 
   private void answerKeys(KeysQuestion question, Consumer<List<Keys>> answer) {

@@ -5,15 +5,20 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.application.ApplicationReader;
+import baton.engine.state.StateKey;
 import baton.steps.program.Program;
 import baton.testkit.Testkit;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A script must reach the busy workflows of applications that it knows nothing about. */
@@ -83,15 +88,56 @@ class ScriptWriterTest {
         .isGreaterThan(arguments.size() * 3L / 10);
   }
 
+  @Test
+  void manyCallsShareEachFetch() {
+    Program program = compile("kestrel").forScratchState();
+    Map<StateKey, byte[]> stored = new HashMap<>();
+    ScratchState loading = new ScratchState(program, _ -> Map.of());
+    for (ScriptedCall call : SampleRequests.parse(KESTRELS_STATE).loads()) {
+      ScratchState.Trial trial = loading.runLoading(call, "load").orElseThrow();
+      loading.apply(trial);
+      trial.uses().forEach(use -> stored.put(use.key(), use.after()));
+    }
+    List<Set<StateKey>> fetches = new ArrayList<>();
+    ScratchState state =
+        new ScratchState(
+            program,
+            keys -> {
+              fetches.add(Set.copyOf(keys));
+              return stored;
+            });
+    List<ScriptedCall> calls =
+        IntStream.range(0, 100)
+            .mapToObj(buyer -> "[\"b%d\", 0, \"gig\", %d]".formatted(buyer, buyer % 20))
+            .map(arguments -> new ScriptedCall("Checkout", null, "checkout", arguments))
+            .toList();
+    List<Boolean> commits = new ArrayList<>();
+
+    state.runAll(
+        calls,
+        () -> UUID.randomUUID().toString(),
+        () -> true,
+        (_, trial) -> commits.add(trial.hasCommitted()));
+
+    // One buyer in twenty is loaded with too little money.
+    assertThat(commits).hasSize(100).filteredOn(each -> each).hasSize(95);
+    assertThat(fetches).hasSizeLessThan(10);
+    assertThat(fetches.stream().mapToInt(Set::size).sum()).isGreaterThan(200);
+  }
+
   private static Map<String, Long> countsOfArgument(int index, List<String> arguments) {
     return arguments.stream().collect(groupingBy(json -> json.split(",", -1)[index], counting()));
   }
 
-  private static LoadScript scriptFor(String example, String samples) {
+  private static Program compile(String example) {
     Path sources = Path.of(System.getProperty("baton.home"), "examples", example, "src/main/java");
-    Program program = Testkit.compile(ApplicationReader.read(sources));
+    return Testkit.compile(ApplicationReader.read(sources));
+  }
+
+  private static LoadScript scriptFor(String example, String samples) {
+    Program program = compile(example);
     Program scratch = program.forScratchState();
-    ScratchState empty = new ScratchState(scratch, _ -> Optional.empty());
+    ScratchState empty = new ScratchState(scratch, _ -> Map.of());
     var effort = new ScriptWriter.Effort(CALL_COUNT, Duration.ofHours(1));
 
     LoadScript script =

@@ -96,9 +96,9 @@ class MigrationsTest {
           «¦long limit;»
           long count;
           final int[] seats = new int[2];
-          Account(String key) { super(key); count = «5¦0»; Arrays.fill(seats, «9¦-1»); «¦prepare();» }
-          «¦void prepare() { limit = 500; }
-          @Migration(2) private void migrate() { prepare(); limit += count; }»
+          Account(String key) { super(key); count = «5¦0»; Arrays.fill(seats, «9¦-1»); «¦prepare(this);» }
+          «¦static void prepare(Account account) { account.limit = 500; }
+          @Migration(2) private void migrate() { prepare(this); limit += count; }»
           String show() { return Arrays.toString(seats) + count«¦ + " " + limit»; }
         }
         """,
@@ -379,6 +379,7 @@ class MigrationsTest {
         «¦@Migration(2) void migrate() { BODY }
         private void set() { b = twice(); }
         private void setIfLarge() { if (a > 9) { set(); } }
+        private static void give(long value, Account to) { to.b = (int) value; }
         private void add() { b++; }
         private int twice() { return a * 2; }»
         String show() { return "" + «a¦b»; }
@@ -393,6 +394,7 @@ class MigrationsTest {
         "a += b; b = 1;",
         "if (a > 9) { b = 1; }",
         "setIfLarge();",
+        "give(1, a > 9 ? this : null);",
         "for (int i = 9; i < a; i++) { b = i; }",
         "try { b = 1 / (a - 5); } catch (ArithmeticException e) { a = 0; }",
         "Runnable bump = () -> b++; bump.run(); b = 1;"
@@ -408,6 +410,7 @@ class MigrationsTest {
       strings = {
         "b = twice(); b += 1;",
         "set(); add();",
+        "give(11, this);",
         "if (a > 9) { b = 1; } else { b = 11; }",
         "if (a > 9) { throw new IllegalStateException(); } b = 11;"
       })
