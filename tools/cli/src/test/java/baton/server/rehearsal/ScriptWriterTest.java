@@ -119,10 +119,10 @@ class ScriptWriterTest {
         () -> true,
         (_, trial) -> commits.add(trial.hasCommitted()));
 
-    // One buyer in twenty is loaded with too little money.
+    // Some buyers are loaded with an empty wallet, or with no tickets left to buy.
     assertThat(commits).hasSize(100).filteredOn(each -> each).hasSize(95);
     assertThat(fetches).hasSizeLessThan(10);
-    assertThat(fetches.stream().mapToInt(Set::size).sum()).isGreaterThan(200);
+    assertThat(fetches.stream().mapToInt(Set::size).sum()).isGreaterThan(calls.size());
   }
 
   private static Map<String, Long> countsOfArgument(int index, List<String> arguments) {
