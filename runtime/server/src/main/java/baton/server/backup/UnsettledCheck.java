@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Tells whether a log has the batches that a backup's last run saved above a gap. An old copy of
- * the log may have all of the settled history and lack those, and the backup has their only copy.
+ * Tells whether a log has the batches that a backup's last run saved above a gap, or from spools.
+ * An old copy of the log may have all of the settled history and lack those, and the backup has
+ * their only copy.
  */
 final class UnsettledCheck {
   enum Verdict {
@@ -72,8 +73,8 @@ final class UnsettledCheck {
 
   private Verdict judge() {
     List<LoggedBatch> unseen = new ArrayList<>(unsettled);
-    unseen.removeIf(batch -> !hasRequests(batch));
-    if (unseen.isEmpty() || hasTheSameLeaderGoneOn()) {
+    unseen.removeIf(batch -> !hasRequests(batch) || hasItsLeaderSettled(batch));
+    if (unseen.isEmpty()) {
       return Verdict.IN_LOG;
     }
     strikeOff(unseen, head.batches());
@@ -105,13 +106,15 @@ final class UnsettledCheck {
         : Verdict.UNKNOWN;
   }
 
-  /** A leader's manifests form a chain, so a log with a later one has all that came before. */
-  private boolean hasTheSameLeaderGoneOn() {
-    long afterGap = unsettled.getFirst().batch().firstPosition() + 1;
-    Optional<Timeline.Epoch> held = heldTimeline.epochBefore(afterGap);
-    return head.endPosition() >= afterGap
+  /**
+   * A leader places each batch once, and any other that settles a position begins an epoch at or
+   * before it. That says nothing of later batches, which only spools may have held.
+   */
+  private boolean hasItsLeaderSettled(LoggedBatch batch) {
+    Optional<Timeline.Epoch> held = heldTimeline.epochBefore(batch.endPosition());
+    return head.endPosition() >= batch.endPosition()
         && held.isPresent()
-        && held.equals(head.timeline().epochBefore(afterGap));
+        && held.equals(head.timeline().epochBefore(batch.endPosition()));
   }
 
   /**
