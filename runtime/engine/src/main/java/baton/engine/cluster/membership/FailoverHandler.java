@@ -122,6 +122,7 @@ public final class FailoverHandler implements Links.Trouble {
   private Winner winner;
 
   private boolean claimed;
+  private boolean hasClaimedAsMinority;
   private boolean claiming;
 
   public FailoverHandler(
@@ -345,13 +346,13 @@ public final class FailoverHandler implements Links.Trouble {
 
   /**
    * Whether this worker's side is making a claim. If so it waits longer, since becoming an outsider
-   * would make its clients retry elsewhere.
+   * would make its clients retry elsewhere. A minority does not, since it cannot replace a winner.
    */
   private boolean isClaimAwaited() {
     return canvassedAt == NEVER
         ? self != BroadcastTree.LEADER
             && links.hasAnsweredSince(BroadcastTree.LEADER, troubledSince)
-        : claimed && unopposedSince == NEVER;
+        : claimed && !hasClaimedAsMinority;
   }
 
   /**
@@ -452,6 +453,7 @@ public final class FailoverHandler implements Links.Trouble {
         && clock.now() - unopposedSince >= timeouts.silenceMillis() * 3 / 4
         && 4 * supporterCount() >= electorate.size() + 1) {
       telemetry.count("claims_by_a_minority", 1);
+      hasClaimedAsMinority = true;
       claim();
     }
   }
