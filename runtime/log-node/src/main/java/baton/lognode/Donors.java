@@ -5,6 +5,7 @@ import baton.lognode.folder.Mender;
 import baton.server.kafka.status.BatchRequest;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.NodeStatus;
+import baton.server.kafka.status.PeerRequest;
 import baton.server.kafka.status.StatusServer;
 import baton.server.kafka.status.StreamId;
 import java.io.IOException;
@@ -53,7 +54,7 @@ record Donors(Peers peers, KafkaFolder folder) {
     }
   }
 
-  private byte[] ask(int node, BatchRequest request) throws Unreachable {
+  byte[] ask(int node, PeerRequest request) throws Unreachable {
     for (int attempt = 1; ; attempt++) {
       try {
         return StatusServer.request(peers.statusServer(node), peers.tls(), request, TIMEOUT_MILLIS);

@@ -86,7 +86,7 @@ final class LeaderElector {
         .collect(Collectors.toSet());
   }
 
-  private static Set<Integer> activeBrokers(MetadataImage image) {
+  static Set<Integer> activeBrokers(MetadataImage image) {
     return image.cluster().brokers().values().stream()
         .filter(broker -> !broker.fenced() && !broker.inControlledShutdown())
         .map(BrokerRegistration::id)

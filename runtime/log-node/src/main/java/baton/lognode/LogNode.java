@@ -26,6 +26,7 @@ import baton.server.kafka.status.PeerRequest;
 import baton.server.kafka.status.PledgeStatus;
 import baton.server.kafka.status.QuorumView;
 import baton.server.kafka.status.RaftPosition;
+import baton.server.kafka.status.SpoolRequest;
 import baton.server.kafka.status.StatusServer;
 import baton.server.kafka.status.StreamId;
 import baton.server.net.PeerTls;
@@ -76,7 +77,7 @@ public final class LogNode {
   private final RaftFilter filter;
   private final Pledges pledges;
   private final Admission admission;
-  private final LostSpools lostSpools;
+  private final SpoolCopier spoolCopier;
   private final DiskProbe disk = new DiskProbe();
   private final SelfFencer fencer = new SelfFencer(disk, this::healthOfPeers);
   private volatile Optional<RunningKafka> started = Optional.empty();
@@ -96,7 +97,7 @@ public final class LogNode {
     controllerLog = new ControllerLogReader(folder);
     filter = new RaftFilter(peers::controller);
     pledges = new Pledges(peers, filter, () -> started.flatMap(RunningKafka::position));
-    lostSpools = new LostSpools(settings.self());
+    spoolCopier = new SpoolCopier(peers, folder);
     admission = new Admission(settings, folder, peers, pledges);
   }
 
@@ -135,6 +136,7 @@ public final class LogNode {
       admission.awaitVote();
       times.ended("waiting for peers");
     }
+    long admittedNanos = System.nanoTime();
     new VoterAddresses(
             LogNodeSettings.CONTROLLER_LISTENER,
             admission.heardPeers().stream()
@@ -170,8 +172,11 @@ public final class LogNode {
           controllerLog.keepElections();
         });
     admission.awaitHarmlessBroker(kafka);
+    spoolCopier.copyBeforeTheBroker(kafka, admission.heardPeers(), admittedNanos);
     Watches.vital("log-start-offsets", () -> trims.keepCopying(kafka::replicasByName));
     kafka.startBroker(folder.salvage());
+    Watches.repeated(
+        "spool-copier", SpoolCopier.POLL_MILLIS, () -> spoolCopier.copyFromThoseThatAreBack(kafka));
     Watches.vital(
         "committed-offsets",
         () -> new CommittedOffsets(folder).keepCopying(kafka::committedOffsets));
@@ -206,6 +211,7 @@ public final class LogNode {
     public byte[] answer(PeerRequest request) throws IOException {
       return switch (request) {
         case BatchRequest batches -> new Donors(peers, folder).answer(batches);
+        case SpoolRequest spool -> spoolCopier.answer(spool, started);
         case AddressChange change -> {
           addressChanges.consider(change);
           yield new byte[0];
@@ -234,10 +240,9 @@ public final class LogNode {
     if (!kafka.hasVote() || !kafka.hearsController()) {
       return Optional.of("no controller");
     }
-    if (!kafka.isInSyncEverywhere()) {
-      return Optional.of("catching up");
-    }
-    return lostSpools.areListed(kafka) ? Optional.of("awaiting a worker") : Optional.empty();
+    return kafka.isInSyncEverywhere() && !spoolCopier.isBehind(kafka)
+        ? Optional.empty()
+        : Optional.of("catching up");
   }
 
   private void prepareToStop() {

@@ -20,15 +20,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import kafka.cluster.Partition;
 import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.controller.ControllerRequestContext;
 import org.apache.kafka.image.MetadataImage;
@@ -38,9 +43,13 @@ import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.raft.LeaderAndEpoch;
 import org.apache.kafka.raft.RaftClient;
 import org.apache.kafka.server.BrokerLifecycleManager;
+import org.apache.kafka.server.common.RequestLocal;
+import org.apache.kafka.server.common.TransactionVersion;
+import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogManager;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.apache.kafka.storage.internals.log.VerificationGuard;
 import scala.Option;
 
 /**
@@ -138,6 +147,19 @@ final class RunningKafka {
   Set<UnifiedLog> logs() {
     LogManager logs = broker.logManager();
     return logs == null ? Set.of() : logs.allLogs();
+  }
+
+  /** Returns once the records are durable. Throws unless this broker leads the spool. */
+  void append(TopicPartition spool, SimpleRecord[] records) {
+    Partition partition = broker.replicaManager().getPartitionOrException(spool);
+    var _ =
+        partition.appendRecordsToLeader(
+            MemoryRecords.withRecords(Compression.NONE, records),
+            AppendOrigin.CLIENT,
+            /* requiredAcks= */ 1,
+            RequestLocal.noCaching(),
+            VerificationGuard.SENTINEL,
+            TransactionVersion.TV_UNKNOWN);
   }
 
   /** Without the spools. */

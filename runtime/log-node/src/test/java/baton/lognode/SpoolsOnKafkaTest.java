@@ -5,10 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import baton.engine.cluster.control.ControlLogState;
-import baton.engine.cluster.control.ControlRecord;
-import baton.engine.cluster.control.OpenSpools;
-import baton.engine.cluster.membership.Founding;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.Streams;
@@ -21,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -86,7 +83,7 @@ class SpoolsOnKafkaTest {
     nodes.kill(0, 1, 2);
     nodes.startAll();
 
-    assertThat(read(0).records()).containsOnly("outlasts a blackout");
+    assertThat(read(0).records()).containsOnly("outlasts a blackout", "kept");
     assertThat(read(0).epoch()).isNotEqualTo(otherEpoch);
     assertThat(read(1).epoch()).isNotIn(epoch, onOldDisk.epoch());
   }
@@ -123,35 +120,48 @@ class SpoolsOnKafkaTest {
   }
 
   @Test
-  void aReplacedNodeIsNotReadyWhileTheControlStreamListsItsSpool() throws Exception {
-    var _ = patiently(() -> Founding.attempt(log, new byte[1], 1));
-    append(2, "uncopied").close();
-    record(new OpenSpools(1, 0, List.of(new OpenSpools.Opened(2, read(2).epoch(), 1))));
-    nodes.awaitInSync(0, 1, 2);
-
-    nodes.kill(2);
-    nodes.wipeDisk(2);
-    nodes.start(2);
-    for (String answer; !(answer = nodes.readiness(2)).equals("503 awaiting a worker"); ) {
-      assertThat(answer).isNotEqualTo("200 ready");
-      Thread.sleep(100);
+  void whatTwoSpoolsHoldOutlastsEveryDiskBeingReplacedInTurn() throws Exception {
+    for (int node = 0; node < 3; node++) {
+      nodes.copyDisk(node);
     }
-    record(OpenSpools.NONE);
+    append(0, "committed").close();
+    append(1, "committed").close();
 
-    nodes.awaitReady(0, 1, 2);
+    for (int turn = 0; turn < 6; turn++) {
+      int node = turn % 3;
+      nodes.kill(node);
+      if (turn < 3) {
+        nodes.restoreDisk(node);
+      } else {
+        nodes.wipeDisk(node);
+      }
+      nodes.start(node);
+      nodes.awaitServing(node);
+      nodes.awaitInSync(0, 1, 2);
+
+      assertThat(read(node).records()).containsOnlyOnce("committed");
+    }
+    assertThat(nodes.output()).doesNotContain("is damaged");
   }
 
-  /** As the leader would. */
-  private void record(OpenSpools entry) throws InterruptedException {
-    var _ =
-        patiently(
-            () -> {
-              log.confirmEnd(Streams.CONTROL);
-              ControlLogState state = ControlLogState.read(log);
-              return new ControlRecord.LeaderAppend(
-                      state.generation(), state.lastCommitted(), List.of(entry))
-                  .appendTo(log);
-            });
+  @Test
+  void aNodeThatStartedWithoutAPeerCopiesItsSpoolOnceItIsBack() throws Exception {
+    nodes.awaitReady(0, 1, 2);
+    nodes.copyDisk(0);
+    append(0, "committed").close();
+    append(1, "committed").close();
+    nodes.kill(1);
+    nodes.awaitOutput("this node can now vouch for");
+    nodes.stop(0);
+    nodes.restoreDisk(0);
+    nodes.start(0);
+    nodes.awaitReady(0);
+    assertThat(read(0).records()).isEmpty();
+
+    nodes.start(1);
+    nodes.awaitReady(1, 0);
+
+    assertThat(read(0).records()).containsOnlyOnce("committed");
   }
 
   @Test
@@ -196,6 +206,35 @@ class SpoolsOnKafkaTest {
   }
 
   @Test
+  void aSpoolThatIsCutOffBelowItsLastTrimKeepsWhatItCopies() throws Exception {
+    append(2, "damaged").close();
+    append(2, "copied").close();
+    append(2, "committed").trim(2);
+    append(0, "committed").close();
+    nodes.awaitReady(0, 1, 2);
+    Path trims = folder.resolve("log-2/baton-trims");
+    while (!Files.exists(trims) || !Files.readString(trims).contains(" 2 2\n")) {
+      Thread.sleep(100);
+    }
+
+    nodes.stop(2);
+    Path file = segmentsOf(2).getFirst().file();
+    Files.writeString(
+        file, Files.readString(file, ISO_8859_1).replace("damaged", "DAMAGED"), ISO_8859_1);
+    nodes.start(2);
+    nodes.awaitReady(2);
+    assertThat(read(2).records()).containsExactly("committed");
+
+    nodes.kill(2, 0);
+    nodes.wipeDisk(0);
+    nodes.start(2, 0);
+    nodes.awaitReady(2, 0);
+
+    assertThat(read(2).records()).containsExactly("committed");
+    assertThat(read(0).records()).containsExactly("committed");
+  }
+
+  @Test
   void aTrimUpToANewFileErasesAllBeforeItAndTheTopicGoesWithItsLog() throws Exception {
     for (int round = 0; round < 2; round++) {
       append(0, "secret").close();
@@ -237,9 +276,9 @@ class SpoolsOnKafkaTest {
     return patiently(
         () -> {
           try (Spool spool = log.spool(node)) {
-            return new Seen(
-                spool.epoch(),
-                spool.readFrom(0).stream().map(each -> new String(each, ISO_8859_1)).toList());
+            List<String> records = new ArrayList<>();
+            spool.visitFrom(0, each -> records.add(new String(each, ISO_8859_1)));
+            return new Seen(spool.epoch(), records);
           }
         });
   }

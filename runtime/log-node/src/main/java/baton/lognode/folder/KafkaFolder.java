@@ -339,7 +339,7 @@ public final class KafkaFolder {
     file.writeSealed(cuts);
   }
 
-  /** Without the spools, which no other node has a copy of to compare or to mend from. */
+  /** Without the spools, which differ from node to node. */
   public Map<StreamId, Path> replicasByStream() throws IOException {
     Map<StreamId, Path> found = new HashMap<>();
     for (Path replica : replicas()) {

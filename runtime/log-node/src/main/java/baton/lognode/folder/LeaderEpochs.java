@@ -1,5 +1,6 @@
 package baton.lognode.folder;
 
+import baton.server.files.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -43,6 +44,25 @@ final class LeaderEpochs {
     Map.Entry<Long, Long> listed = byFirstOffset.lowerEntry(offset);
     long epoch = listed != null ? listed.getValue() : byFirstOffset.getOrDefault(offset, 0L);
     return (int) epoch;
+  }
+
+  /**
+   * The epoch for batches that are added from that offset on while Kafka is stopped. It drops from
+   * the list the epochs that begin later, as Kafka would at its start.
+   */
+  int endAt(long offset) throws IOException {
+    int epoch =
+        byFirstOffset.floorEntry(offset) instanceof Map.Entry<Long, Long> listed
+            ? listed.getValue().intValue()
+            : byFirstOffset.values().stream().findFirst().orElse(0L).intValue();
+    byFirstOffset.tailMap(offset, /* inclusive= */ false).clear();
+    if (byFirstOffset.isEmpty()) {
+      byFirstOffset.put(offset, (long) epoch);
+    }
+    StringBuilder text = new StringBuilder("0\n" + byFirstOffset.size() + "\n");
+    byFirstOffset.forEach((first, each) -> text.append(each + " " + first + "\n"));
+    DurableFiles.replace(file, text.toString());
+    return epoch;
   }
 
   boolean isEmpty() {

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -193,6 +194,30 @@ public record Segment(Path file) {
       }
     }
     return found.toByteArray();
+  }
+
+  /** Adds the sound batches that end after that offset, until the page has so many bytes. */
+  void addWholeBatches(long offset, ByteArrayOutputStream page, int pageBytes) throws IOException {
+    try (var in = open()) {
+      for (long leftBytes = Files.size(file);
+          leftBytes >= HEADER_BYTES && page.size() < pageBytes; ) {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        in.readFully(header.array());
+        long batchBytes = (long) header.getInt(LENGTH_AT) + LENGTH_COUNTS_FROM;
+        if (batchBytes < HEADER_BYTES || batchBytes > leftBytes) {
+          break;
+        } else if (header.getLong(0) + header.getInt(LAST_OFFSET_DELTA_AT) < offset) {
+          in.skipNBytes(batchBytes - HEADER_BYTES);
+        } else {
+          byte[] batch = Arrays.copyOf(header.array(), (int) batchBytes);
+          in.readFully(batch, HEADER_BYTES, batch.length - HEADER_BYTES);
+          if (isWholeBatch(ByteBuffer.wrap(batch), 0)) {
+            page.write(batch);
+          }
+        }
+        leftBytes -= batchBytes;
+      }
+    }
   }
 
   static Optional<ByteBuffer> firstIfWhole(byte[] batches) {

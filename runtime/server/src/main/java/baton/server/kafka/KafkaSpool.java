@@ -3,11 +3,11 @@ package baton.server.kafka;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.NetworkClient;
@@ -105,17 +105,19 @@ final class KafkaSpool implements Spool {
   }
 
   @Override
-  public List<byte[]> readFrom(long offset) {
-    return call(
-        () -> {
-          long next = Math.max(offset, find(ListOffsetsRequest.EARLIEST_TIMESTAMP).offset());
-          long end = find(ListOffsetsRequest.LATEST_TIMESTAMP).offset();
-          List<byte[]> records = new ArrayList<>();
-          while (next + records.size() < end) {
-            records.addAll(fetch(next + records.size()));
-          }
-          return records;
-        });
+  public void visitFrom(long offset, Consumer<byte[]> visitor) {
+    var _ =
+        call(
+            () -> {
+              long next = Math.max(offset, find(ListOffsetsRequest.EARLIEST_TIMESTAMP).offset());
+              long end = find(ListOffsetsRequest.LATEST_TIMESTAMP).offset();
+              while (next < end) {
+                List<byte[]> records = fetch(next);
+                records.forEach(visitor);
+                next += records.size();
+              }
+              return next;
+            });
   }
 
   @Override

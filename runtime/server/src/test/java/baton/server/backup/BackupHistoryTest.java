@@ -407,6 +407,17 @@ class BackupHistoryTest {
   }
 
   @Test
+  void aLogWithOnlyTheFirstOfTwoSpooledManifestsIsRefused() throws IOException {
+    old.lead(1).place(2).spool().finish(10, 2).finish(20, 30);
+    assertThat(backUp(old).lastRequestPosition()).isEqualTo(29);
+
+    other.lead(1).place(1).finish(10, 2).lead(2).batch(100, 5);
+
+    assertRefused(other);
+    assertThat(restore(OptionalLong.empty()).batches().getLast().digest()).isEqualTo(33);
+  }
+
+  @Test
   void aLeaderThatFilledItsGapsNeedsNoOtherProof() throws IOException {
     backUp(old.withoutFeed().lead(1).place(2).finish(20, 30));
 
@@ -482,7 +493,7 @@ class BackupHistoryTest {
 
   private static Backup.Result backUp(MadeHistory history, Path path) throws IOException {
     return Backup.take(
-        new LogReader(history.log, Duration.ZERO), new FolderStore(path), Long.MAX_VALUE);
+        new LogReader(history.withSpools(), Duration.ZERO), new FolderStore(path), Long.MAX_VALUE);
   }
 
   private ControlLogState restore(OptionalLong position) throws IOException {

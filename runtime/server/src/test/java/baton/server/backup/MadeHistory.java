@@ -9,21 +9,28 @@ import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.OpenSpools;
+import baton.engine.cluster.control.OpenSpools.Opened;
 import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.SpooledManifest;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.state.Partitioner;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -31,7 +38,10 @@ import java.util.stream.Stream;
  * the same ID, so two that begin alike are a log and a copy of it that was put back.
  */
 final class MadeHistory {
+  private static final long SERIES = 1;
+
   final Log log;
+  private final List<byte[]> spooled = new ArrayList<>();
   private final List<LoggedBatch> unsnapshotted = new ArrayList<>();
   private Snapshot latest = Snapshot.first(7, 0, Partitioner.keyedBy(7));
   private DeployedCode code;
@@ -42,6 +52,7 @@ final class MadeHistory {
   private long digest;
   private long timeMillis;
   private boolean keepsInput = true;
+  private boolean isSpooling;
 
   MadeHistory(Log log) {
     this.log = log;
@@ -98,9 +109,45 @@ final class MadeHistory {
   MadeHistory finish(long firstPosition, long contents) {
     List<Payload> parts = List.of(new Payload.InlinePayload(new byte[1]));
     queue.reported(firstPosition, new long[0], parts, contents, 0);
-    commit(queue.nextManifest().orElseThrow());
+    Manifest manifest = queue.nextManifest().orElseThrow();
+    if (isSpooling) {
+      spooled.add(new SpooledManifest(SERIES, spooled.size(), List.of(manifest)).toBytes());
+    } else {
+      commit(manifest);
+    }
     queue.committed();
     return catchUp();
+  }
+
+  /** From now on, only two spools get what {@link #finish} commits. */
+  MadeHistory spool() {
+    isSpooling = true;
+    return commit(new OpenSpools(SERIES, 0, List.of(new Opened(0, 0, 0), new Opened(1, 0, 0))));
+  }
+
+  /** The log, with spools that can be read. */
+  Log withSpools() {
+    Spool spool =
+        proxy(
+            Spool.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("visitFrom")) {
+                @SuppressWarnings("unchecked")
+                var visitor = (Consumer<byte[]>) arguments[1];
+                spooled.forEach(visitor);
+              }
+              return 0L;
+            });
+    return !isSpooling
+        ? log
+        : proxy(
+            Log.class,
+            (_, method, arguments) ->
+                method.getName().equals("spool") ? spool : method.invoke(log, arguments));
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   /** As the next leader does. */

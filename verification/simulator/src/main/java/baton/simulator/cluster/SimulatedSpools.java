@@ -6,14 +6,20 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
  * The spools of three log nodes. A node may restart at any moment, and one of them then on an old,
- * empty or damaged disk. An append that fails may still land, unless its node restarts first.
+ * empty or damaged disk. If the nodes take turns at that, each copies its peers' spools as it
+ * starts. An append that fails may still land, unless its node restarts first.
  */
 final class SimulatedSpools {
   static final List<Integer> NODES = List.of(0, 1, 2);
@@ -26,6 +32,9 @@ final class SimulatedSpools {
 
     /** Told of each record that a trim drops. */
     default void trimmed(byte[] record) {}
+
+    /** No answer that the node gave before its last restart can still help to commit a record. */
+    default void outlived(int node) {}
   }
 
   private record Disk(List<byte[]> records, int start) {}
@@ -37,6 +46,10 @@ final class SimulatedSpools {
     long epoch;
     int runCount;
     long downUntil;
+    boolean isDown;
+
+    /** The peers that have been down ever since it started. */
+    final Set<Node> owed = new HashSet<>();
   }
 
   /** Lets other events run before each call, as they may between the calls of one job. */
@@ -48,7 +61,12 @@ final class SimulatedSpools {
       IntStream.range(0, NODES.size()).mapToObj(_ -> new Node()).toList();
 
   /** The protocol outlasts one node whose disk cannot be trusted. */
-  private final int unsound;
+  private int unsound;
+
+  /**
+   * Whether any node may be the next such one, as soon as all are up and have copied each other.
+   */
+  private boolean takesTurns;
 
   private long faultsUntil;
 
@@ -66,16 +84,49 @@ final class SimulatedSpools {
       long delay = eventLoop.random.nextLong(micros);
       eventLoop.after(Math.max(0, delay - eventLoop.span(MILLI, SECOND)), () -> copyDisk(node));
       if (eventLoop.chance(0.2)) {
-        eventLoop.after(delay, () -> nodes.get(node).epoch++); // Kafka fenced it for a moment.
+        eventLoop.after(delay, () -> fence(node));
       } else {
         eventLoop.after(delay, () -> restart(node, eventLoop.span(MILLI, SECOND)));
       }
     }
   }
 
+  /** From then on, and for that long, replaces one disk after another as soon as that is safe. */
+  void replaceInTurn(long delayMicros, long micros) {
+    takesTurns = true;
+    long end = eventLoop.now() + delayMicros + micros;
+    eventLoop.after(delayMicros, () -> replaceNext(end));
+  }
+
+  private void replaceNext(long end) {
+    if (areAllWhole()) {
+      eventLoop.count("spools_replaced_in_turn", 1);
+      restart(eventLoop.random.nextInt(NODES.size()), 0);
+    }
+    if (eventLoop.now() < end) {
+      eventLoop.after(eventLoop.span(MILLI, 300 * MILLI), () -> replaceNext(end));
+    }
+  }
+
+  /** Kafka fences the node for a moment, which leaves its connections open. */
+  void fence(int index) {
+    nodes.get(index).epoch++;
+  }
+
+  void takeDownForGood(int index) {
+    restart(index, Long.MAX_VALUE / 2);
+  }
+
   void restart(int index, long micros) {
     Node node = nodes.get(index);
-    node.downUntil = Math.max(node.downUntil, eventLoop.now() + micros);
+    if (takesTurns && areAllWhole()) {
+      unsound = index;
+    }
+    // With one unsound node, the other rules must hold however quick a restart is.
+    long downMicros = takesTurns ? Math.max(micros, Spool.COMMIT_MILLIS * MILLI) : micros;
+    node.downUntil = Math.max(node.downUntil, eventLoop.now() + downMicros);
+    node.isDown = true;
+    eventLoop.after(downMicros, () -> comeBack(index));
     node.runCount++;
     node.epoch++;
     eventLoop.trace("fault", "log node " + index + " restarts");
@@ -92,6 +143,39 @@ final class SimulatedSpools {
    */
   Spool connect(int node, IntPredicate fails, BooleanSupplier damages, Runnable timedOut) {
     return new Connection(node, fails, damages, timedOut);
+  }
+
+  private boolean areAllWhole() {
+    return nodes.stream().noneMatch(node -> node.isDown);
+  }
+
+  /** It copies from every peer that is up, and so does each that started while this was down. */
+  private void comeBack(int index) {
+    Node node = nodes.get(index);
+    if (!node.isDown || eventLoop.now() < node.downUntil) {
+      return;
+    }
+    node.isDown = false;
+    if (takesTurns) {
+      observer.outlived(index);
+      for (Node peer : nodes) {
+        if (peer.isDown) {
+          node.owed.add(peer);
+        } else {
+          copy(peer, node);
+          node.owed.remove(peer);
+          if (peer.owed.remove(node)) {
+            copy(node, peer);
+          }
+        }
+      }
+    }
+  }
+
+  private static void copy(Node from, Node to) {
+    Set<byte[]> held = Collections.newSetFromMap(new IdentityHashMap<>());
+    held.addAll(to.records.subList(to.start, to.records.size()));
+    to.records.addAll(from.records.stream().skip(from.start).filter(held::add).toList());
   }
 
   private void copyDisk(int index) {
@@ -167,17 +251,16 @@ final class SimulatedSpools {
     }
 
     @Override
-    public List<byte[]> readFrom(long offset) {
+    public void visitFrom(long offset, Consumer<byte[]> visitor) {
       call(() -> {});
-      if (node.epoch != epoch) {
-        throw failure();
-      }
-      return node.records.stream().skip(Math.max(offset, node.start)).map(this::fetch).toList();
+      requireEpoch();
+      node.records.stream().skip(Math.max(offset, node.start)).map(this::fetch).forEach(visitor);
     }
 
     @Override
     public void trim(long beforeOffset) {
       call(() -> drop(beforeOffset));
+      requireEpoch();
       drop(beforeOffset);
     }
 
@@ -190,9 +273,7 @@ final class SimulatedSpools {
     private void call(Runnable request) {
       beforeCall.run();
       boolean isConnected = runCount != NONE;
-      if (isBroken
-          || eventLoop.now() < node.downUntil
-          || (isConnected && runCount != node.runCount)) {
+      if (isBroken || node.isDown || (isConnected && runCount != node.runCount)) {
         throw failure();
       } else if (fails.test(index)) {
         if (isConnected && eventLoop.chance(0.5)) {
@@ -203,6 +284,12 @@ final class SimulatedSpools {
       } else if (!isConnected) {
         runCount = node.runCount;
         epoch = node.epoch;
+      }
+    }
+
+    private void requireEpoch() {
+      if (node.epoch != epoch) {
+        throw failure();
       }
     }
 

@@ -49,6 +49,11 @@ final class SpoolJudge implements SimulatedSpools.Observer {
   }
 
   @Override
+  public void outlived(int node) {
+    holdersByNumber.values().forEach(holders -> holders.remove(node));
+  }
+
+  @Override
   public void trimmed(byte[] record) {
     SpooledManifest spooled = SpooledManifest.from(record);
     long place = spooled.number() - listed.copiedCount();

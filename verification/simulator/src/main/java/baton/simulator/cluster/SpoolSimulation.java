@@ -7,6 +7,7 @@ import static baton.simulator.cluster.LogOracle.require;
 import baton.engine.batch.Batch;
 import baton.engine.batch.IdRules;
 import baton.engine.cluster.control.AcknowledgedState;
+import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.ControlRecord;
@@ -28,8 +29,10 @@ import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One seed of the commit protocol alone: the real writer, takeover and reader, with no scheduler.
@@ -37,7 +40,8 @@ import java.util.Map;
  * more hostile than one of {@link FaultSimulation}, and far shorter.
  *
  * <p>It fails if an acknowledged manifest is missing from the last leader's log, or from what a
- * reader saw that began after the acknowledgment, or if no leader can begin once all is calm.
+ * reader saw that began after the acknowledgment, or if no leader can begin once all is calm, with
+ * one log node gone for good.
  */
 public final class SpoolSimulation {
   private static final long STORM_MICROS = 6 * SECOND;
@@ -54,7 +58,8 @@ public final class SpoolSimulation {
   private final SimulatedSpools spools;
   private final List<Acknowledged> acknowledged = new ArrayList<>();
   private final List<Leader> leaders = new ArrayList<>();
-  private final SpoolJudge judge = new SpoolJudge(_ -> {});
+  private final Set<Long> committedDigests = new HashSet<>();
+  private final SpoolJudge judge = new SpoolJudge(this::committed);
   private final double lateChance;
   private final double largeChance;
   private long generation = ControlLogState.NO_GENERATION;
@@ -78,6 +83,9 @@ public final class SpoolSimulation {
     Founding.attempt(log.connect(() -> false, () -> {}), new byte[1], 1);
     log.flakiness = eventLoop.chance(0.5) ? 0 : 0.01;
     spools.sufferFor(STORM_MICROS);
+    if (eventLoop.chance(0.4)) {
+      spools.replaceInTurn(eventLoop.random.nextLong(STORM_MICROS), STORM_MICROS);
+    }
     startLeader();
     for (int count = eventLoop.random.nextInt(1, 8); count > 0; count--) {
       eventLoop.after(eventLoop.random.nextLong(STORM_MICROS), this::startLeader);
@@ -95,13 +103,46 @@ public final class SpoolSimulation {
     log.flakiness = 0;
     leaders.forEach(Leader::stop);
     eventLoop.runFor(11 * SECOND); // So that no late claim deposes the last leader.
+    Leader last = awaitLeader();
+    if (eventLoop.chance(0.1)) {
+      replaceADiskBetweenTwoAnswers(last);
+    }
+    outlastALogNode(last);
     List<Acknowledged> owed = List.copyOf(acknowledged);
-    Leader last = startLeader();
-    require(eventLoop.runUntil(() -> last.isLeading, 5 * SECOND), "no leader began");
-    last.stop();
+    awaitLeader().stop();
     requireAll(
         owed, AcknowledgedState.read(log.connect(() -> false, () -> {})).copied(), "the log");
     return eventLoop.counters;
+  }
+
+  private Leader awaitLeader() {
+    Leader next = startLeader();
+    require(eventLoop.runUntil(() -> next.isLeading, 5 * SECOND), "no leader began");
+    return next;
+  }
+
+  /** One spool answers, loses its disk and copies the other, and only then does that answer. */
+  private void replaceADiskBetweenTwoAnswers(Leader leader) {
+    eventLoop.runFor(SECOND);
+    log.takeDown(Streams.CONTROL, 2 * SECOND);
+    leader.unreached = eventLoop.random.nextInt(SimulatedSpools.NODES.size());
+    eventLoop.runFor(100 * MILLI);
+    leader.holdsUpNextJob = true;
+    eventLoop.runFor(50 * MILLI);
+    spools.replaceInTurn(0, 0);
+    eventLoop.runFor(2 * SECOND);
+    leader.unreached = -1;
+    eventLoop.runFor(2 * SECOND);
+  }
+
+  /** Whatever Kafka did a few seconds earlier, two log nodes must do for the leader's successor. */
+  private void outlastALogNode(Leader leader) {
+    eventLoop.runFor(eventLoop.span(MILLI, SECOND));
+    spools.fence(eventLoop.random.nextInt(SimulatedSpools.NODES.size()));
+    eventLoop.runFor(eventLoop.span(2_500 * MILLI, 3 * SECOND));
+    spools.takeDownForGood(eventLoop.random.nextInt(SimulatedSpools.NODES.size()));
+    eventLoop.runFor(eventLoop.span(1, SECOND));
+    leader.stop();
   }
 
   private void landed(ControlRecord record, long offset) {
@@ -112,6 +153,12 @@ public final class SpoolSimulation {
         && append.previous() == lastCommitted) {
       lastCommitted = offset;
       append.entries().forEach(judge::inControlStream);
+    }
+  }
+
+  private void committed(ControlEntry entry) {
+    if (entry instanceof Manifest manifest) {
+      committedDigests.add(manifest.settledDigest());
     }
   }
 
@@ -162,7 +209,7 @@ public final class SpoolSimulation {
   private final class Leader {
     private final ClusterMember self =
         new ClusterMember("leader" + leaders.size(), "leader:1", "", 0);
-    private final int unreached =
+    private int unreached =
         isCalm ? -1 : eventLoop.random.nextInt(2 * SimulatedSpools.NODES.size());
 
     /** From then on it reaches only the spools, and so never hears that it is deposed. */
@@ -180,6 +227,7 @@ public final class SpoolSimulation {
     private SpoolTakeover takeover;
     private ControlLogWriter writer;
     private long position;
+    private boolean holdsUpNextJob;
     private boolean isLeading;
     private boolean isStopped;
 
@@ -249,6 +297,8 @@ public final class SpoolSimulation {
               List.of(),
               Long.MAX_VALUE,
               () -> {
+                require(
+                    committedDigests.contains(next.digest()), "an answer came before its commit");
                 acknowledged.add(next);
                 eventLoop.after(eventLoop.span(100, 30 * MILLI), this::recordNext);
               });
@@ -272,8 +322,10 @@ public final class SpoolSimulation {
 
     /** A job that has been started outlives its process, as a request on the network does. */
     private void start(Job job) {
+      long delayMicros = holdsUpNextJob ? SECOND : delayMicros();
+      holdsUpNextJob = false;
       eventLoop.after(
-          delayMicros(),
+          delayMicros,
           () -> {
             Runnable result = job.run();
             eventLoop.after(

@@ -33,6 +33,7 @@ class SpoolSimulationTest {
             "spools_emptied",
             "spools_damaged",
             "spools_put_back",
+            "spools_replaced_in_turn",
             "reads_checked",
             "reads_refused");
   }

@@ -36,7 +36,7 @@ public record AcknowledgedState(ControlLogState copied, ControlLogState whole) {
     String lastFailure = "";
     for (Opened opened : first.openSpools().all()) {
       try (Spool spool = log.spool(opened.node())) {
-        readings.add(Reading.of(opened, spool));
+        readings.add(Reading.of(first.openSpools(), opened, spool));
       } catch (LogUnavailable failure) {
         lastFailure = failure.getMessage();
       }

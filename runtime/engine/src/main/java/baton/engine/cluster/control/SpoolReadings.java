@@ -12,14 +12,21 @@ import java.util.Map;
  * every manifest which they have committed. It has no clock and does no I/O.
  */
 final class SpoolReadings {
-  /** All that one connection has shown of a spool. */
+  /** What one connection has shown of a spool, without what the control stream has. */
   record Reading(int node, long epoch, List<SpooledManifest> records) {
-    /** Blocks. */
-    static Reading of(Opened opened, Spool spool) {
-      return new Reading(
-          opened.node(),
-          spool.epoch(),
-          spool.readFrom(opened.firstOffset()).stream().map(SpooledManifest::from).toList());
+    /** Blocks. A node that has restarted may hold the manifests at other offsets (rule 10). */
+    static Reading of(OpenSpools listed, Opened opened, Spool spool) {
+      long epoch = spool.epoch();
+      List<SpooledManifest> uncopied = new ArrayList<>();
+      spool.visitFrom(
+          epoch == opened.epoch() ? opened.firstOffset() : 0,
+          record -> {
+            SpooledManifest found = SpooledManifest.from(record);
+            if (found.series() == listed.series() && found.number() >= listed.copiedCount()) {
+              uncopied.add(found);
+            }
+          });
+      return new Reading(opened.node(), epoch, uncopied);
     }
   }
 
@@ -59,14 +66,12 @@ final class SpoolReadings {
   List<SpooledManifest> after(OpenSpools latest) {
     Map<Long, SpooledManifest> byNumber = new HashMap<>();
     for (Reading reading : byNode.values()) {
-      for (SpooledManifest found : reading.records()) {
-        if (found.series() == latest.series()) {
-          byNumber.put(found.number(), found);
-        }
-      }
+      reading.records().forEach(found -> byNumber.put(found.number(), found));
     }
     List<SpooledManifest> run = new ArrayList<>();
-    while (!latest.isEmpty() && byNumber.containsKey(latest.copiedCount() + run.size())) {
+    while (!latest.isEmpty()
+        && latest.series() == listed.series()
+        && byNumber.containsKey(latest.copiedCount() + run.size())) {
       run.add(byNumber.get(latest.copiedCount() + run.size()));
     }
     return run;
@@ -82,7 +87,7 @@ final class SpoolReadings {
 
   private boolean holds(Opened opened, SpooledManifest manifest) {
     return byNode.get(opened.node()).records().stream()
-        .anyMatch(each -> each.series() == manifest.series() && each.number() == manifest.number());
+        .anyMatch(each -> each.number() == manifest.number());
   }
 
   private boolean isRead(Opened opened) {

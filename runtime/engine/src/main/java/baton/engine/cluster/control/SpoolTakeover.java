@@ -88,7 +88,7 @@ public final class SpoolTakeover {
     }
     try (Spool spool = log.spool(opened.node())) {
       var _ = spool.append(SpooledManifest.seal());
-      return Reading.of(opened, spool);
+      return Reading.of(inherited, opened, spool);
     }
   }
 

@@ -80,6 +80,7 @@ final class SpoolWriter {
   /** A manifest on its way. Whichever is first commits it: two spools, or the control stream. */
   static final class Flight {
     private final long number;
+    private final long sentMillis;
     private final Runnable committed;
 
     /** Null if it goes to the control stream alone. */
@@ -88,7 +89,8 @@ final class SpoolWriter {
     private int answerCount;
     private boolean isCommitted;
 
-    private Flight(long number, byte[] record, Runnable committed) {
+    private Flight(long number, long sentMillis, byte[] record, Runnable committed) {
+      this.sentMillis = sentMillis;
       this.number = number;
       this.record = record;
       this.committed = committed;
@@ -110,6 +112,7 @@ final class SpoolWriter {
     }
   }
 
+  private final WorkerClock clock;
   private final Telemetry telemetry;
   private final Log log;
   private final Jobs jobs;
@@ -133,6 +136,7 @@ final class SpoolWriter {
    * @param changed is told when {@link #needsRecord} may have become true
    */
   SpoolWriter(WorkerClock clock, Telemetry telemetry, Jobs jobs, Log log, Runnable changed) {
+    this.clock = clock;
     this.telemetry = telemetry;
     this.jobs = jobs;
     this.log = log;
@@ -189,7 +193,7 @@ final class SpoolWriter {
     }
     long number = manifestCount++;
     byte[] record = usesSpools ? new SpooledManifest(series, number, entries).toBytes() : null;
-    latest = new Flight(number, record, committed);
+    latest = new Flight(number, clock.realMillis(), record, committed);
     links.values().forEach(this::advance);
     return latest;
   }
@@ -304,11 +308,18 @@ final class SpoolWriter {
           // Rule 3: whatever came between may be the next leader's seal.
           if (offset != expectedOffset) {
             broke(link, "another process has appended to it");
-          } else if (++flight.answerCount == QUORUM && !flight.isCommitted) {
+          } else if (++flight.answerCount == QUORUM && !flight.isCommitted && isRecent(flight)) {
             telemetry.count("manifests_committed_by_spools", 1);
             flight.commit();
           }
         });
+  }
+
+  /**
+   * Rule 10. By now the first spool to answer might have lost it, and copied its peers too soon.
+   */
+  private boolean isRecent(Flight flight) {
+    return clock.realMillis() - flight.sentMillis < Spool.COMMIT_MILLIS;
   }
 
   /** Rule 8. On another connection the offset might be one of another disk. */

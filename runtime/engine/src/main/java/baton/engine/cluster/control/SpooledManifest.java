@@ -25,7 +25,7 @@ public record SpooledManifest(
   }
 
   /** A checksum, and then the record in the form of {@link ProtoCodec}. */
-  byte[] toBytes() {
+  public byte[] toBytes() {
     byte[] bytes = CODEC.encodeAfter(Integer.BYTES, this);
     ByteBuffer.wrap(bytes).putInt(Blobs.checksum(bytes, Integer.BYTES));
     return bytes;

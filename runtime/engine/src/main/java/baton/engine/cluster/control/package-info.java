@@ -9,11 +9,11 @@
  * gave out each position, and which positions a restore has skipped, so that readers can tell two
  * histories apart.
  *
- * <p>An append to the control stream waits for every replica that is in sync. So with {@code
- * commitByMajority} a manifest first goes to the <em>spools</em>, of which each of three log nodes
- * has one, and is copied to the control stream behind the reply. All other entries go there alone.
- * With no spool open, the protocol is the one above. It outlasts one old, empty or damaged disk, by
- * these rules (journal page 489):
+ * <p>An append to the control stream waits for every replica that is in sync. So a manifest first
+ * goes to the <em>spools</em>, of which each of three log nodes has one, and is copied to the
+ * control stream behind the reply. All other entries go there alone. With no spool open, the
+ * protocol is the one above. It outlasts one old, empty or damaged disk at a time, by these rules
+ * (journal page 489):
  *
  * <ol>
  *   <li>A spool counts only once the control stream lists it, with its epoch ({@code OpenSpools}).
@@ -28,6 +28,9 @@
  *   <li>A trim drops only what has been copied, and goes over the connection that gave the offset.
  *   <li>Whoever needs all that was acknowledged reads the spools by rule 6, and then the control
  *       stream ({@code AcknowledgedState}).
+ *   <li>A log node that starts adds its peers' records to its spool before it serves, so it can be
+ *       followed by the next (journal page 513). A reader looks for those at any offset, and no
+ *       manifest commits so late that the copy could miss it.
  * </ol>
  */
 package baton.engine.cluster.control;

@@ -1,16 +1,23 @@
 package baton.engine.cluster.port;
 
-import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * One connection to a <em>spool</em>, which is a stream with a single copy, on one log node. It
  * connects at its first call, and never again. So all its calls reach the same run of that node's
- * process, and once one has failed all later ones do.
+ * process, and once one has failed all later ones do. After a restart, a spool also has what the
+ * others had, at any offset.
  *
  * <p>Jobs call it, one at a time. Every method but {@link #close} blocks, and throws {@link
  * LogUnavailable} if it has not succeeded within about two seconds.
  */
 public interface Spool extends AutoCloseable {
+  /**
+   * Spools commit a record only within this long after it was sent. A log node that restarts waits
+   * as long before it copies its peers' spools, so it finds all that it has helped to commit.
+   */
+  long COMMIT_MILLIS = 500;
+
   /**
    * If two connections give the same number, the spool has kept all that it acknowledged between
    * them. A restart of its node changes it.
@@ -23,8 +30,8 @@ public interface Spool extends AutoCloseable {
   /** Likewise, but no earlier record shares its file, so that a trim up to it erases them all. */
   long appendInNewFile(byte[] record);
 
-  /** Every record from that offset, or from the first untrimmed one if that is later. */
-  List<byte[]> readFrom(long offset);
+  /** Visits every record from that offset, or from the first untrimmed one if that is later. */
+  void visitFrom(long offset, Consumer<byte[]> visitor);
 
   /** Allows the records before that offset to be dropped. */
   void trim(long beforeOffset);

@@ -283,12 +283,14 @@ public final class StatusServer {
       socket.setTcpNoDelay(true);
       int first = socket.getInputStream().read();
       if (first == BatchRequest.FIRST_BYTE
+          || first == SpoolRequest.FIRST_BYTE
           || first == AddressChange.FIRST_BYTE
           || first == CloseClients.FIRST_BYTE) {
         try (Socket peer = tls.isEmpty() ? socket : certify(socket, tls.get(), new byte[0])) {
           PeerRequest request =
               switch (first) {
                 case BatchRequest.FIRST_BYTE -> BatchRequest.read(peer.getInputStream());
+                case SpoolRequest.FIRST_BYTE -> SpoolRequest.read(peer.getInputStream());
                 case AddressChange.FIRST_BYTE -> AddressChange.read(peer.getInputStream());
                 default -> new CloseClients();
               };
