@@ -104,7 +104,7 @@ A spool is asked for one acknowledgment instead of all, since the broker's list 
 
 ## What an independent reading found
 
-They keep the setting off.
+They kept the setting off, until [page 513](513-spools-become-the-default.md).
 
 1. **A takeover can wait far longer than this page said.** A log node that Kafka fences for a moment gets a new epoch, but keeps its connections, and appends check no epoch. So the leader may list the old one for the rest of its generation. If it then dies together with another log node, the next leader waits for that node. Each trim now checks the epoch, so the leader opens that spool anew within about two seconds. The simulated spool does not.
 2. **Replacing disks in turn can lose commits.** After all workers crash, nobody copies the spools, and a replaced node calls itself caught up without its spool. So the manual's one-at-a-time replacement takes both copies. A worker that kept its disk refuses that log. A node whose spool ends before the listed offset is now not ready until a leader has taken it off the list (`LostSpools`), and `baton status` already fails with no worker. Nothing stops an operator who heeds neither, and a disk that has lost only the uncopied end of its spool still counts as ready.

@@ -2,6 +2,8 @@ package baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.server.kafka.status.StatusServer;
+import baton.server.net.Address;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.File;
@@ -11,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -77,6 +81,48 @@ class CommitByMajorityTest {
     add();
   }
 
+  @Test
+  void whatOnlySpoolsHoldOutlastsNewDisksOnAllNodes() throws Exception {
+    up(Tallies.writeSource(folder.resolve("app"), "one"));
+    add();
+    Await.until(
+        () -> {
+          call("Tally.note", "a", EMAIL);
+          return hasFileWithEmail("baton-spools-");
+        });
+    signal("STOP", "log-1");
+    for (int i = 0; i < 3; i++) {
+      add();
+    }
+    signal("KILL", "worker-0");
+    signal("CONT", "log-1");
+
+    for (String log : List.of("log-0", "log-1", "log-2")) {
+      Await.until(this::areLogNodesInSync);
+      signal("KILL", log);
+      startOnEmptyDisk(log);
+      Await.until(() -> StatusServer.isServing(Address.parse(node(log).path("address").asText())));
+    }
+    startOnEmptyDisk("worker-0");
+
+    add();
+  }
+
+  private void startOnEmptyDisk(String name) throws IOException {
+    Files.move(Path.of(node(name).path("data").asText()), folder.resolve("disk-of-" + name));
+    assertThat(Commands.run("cluster", "start", name, "--dir", cluster()).status()).isZero();
+  }
+
+  private boolean areLogNodesInSync() throws Exception {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", node("log-0").path("address").asText());
+    try (Admin admin = Admin.create(settings)) {
+      return admin.describeTopics(List.of("baton")).allTopicNames().get().values().stream()
+          .flatMap(topic -> topic.partitions().stream())
+          .allMatch(stream -> stream.isr().size() == 3);
+    }
+  }
+
   @AfterEach
   void down() {
     Commands.run("cluster", "down", "--dir", cluster());
@@ -95,10 +141,7 @@ class CommitByMajorityTest {
             "--port",
             port,
             "--worker-memory",
-            300,
-            "--",
-            "--set",
-            "commitByMajority=true");
+            300);
     assertThat(outcome.errors()).isEmpty();
   }
 

@@ -106,7 +106,6 @@ public final class FaultSimulation {
     slowness = new BackgroundSlowness(cluster, extras);
     oracle = new LogOracle(eventLoop, cluster.log, workload);
     if (seed % 17 % 2 == 1) { // Not drawn. The other seeds have a Kafka without spools.
-      cluster.settings = cluster.settings.with("commitByMajority", true);
       var _ = cluster.log.addSpools();
     }
     cluster.receiver = oracle.receiver();

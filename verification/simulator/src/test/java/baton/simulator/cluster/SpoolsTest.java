@@ -18,8 +18,7 @@ class SpoolsTest extends ClusterFixture {
   @BeforeEach
   void addSpools() {
     spools = cluster.log.addSpools();
-    cluster.settings =
-        cluster.settings.with("commitByMajority", true).with("snapshotMillis", 60_000);
+    cluster.settings = cluster.settings.with("snapshotMillis", 60_000);
   }
 
   @Test
