@@ -135,13 +135,18 @@ final class BatchedLookup {
   /** For the keys that have no recent slot. A request's record and its entities share a tag. */
   private void findOlder() throws StoreCorrupted {
     for (int i = 0; i < count; i++) {
-      if (newest[i] == NO_ADDRESS && older[i] != null) {
+      boolean mayBeThere =
+          newest[i] == NO_ADDRESS && older[i] != null && older[i].filter().mayHave(tags[i]);
+      older[i] = mayBeThere ? older[i] : null;
+    }
+    for (int i = 0; i < count; i++) {
+      if (older[i] != null) {
         older[i].prefetch(tags[i], mapped);
       }
     }
     prefetchMapped();
     for (int i = 0; i < count; i++) {
-      if (newest[i] == NO_ADDRESS && older[i] != null) {
+      if (older[i] != null) {
         boolean repeats = i > 0 && tags[i] == tags[i - 1] && tables[i] == tables[i - 1];
         newest[i] = repeats ? newest[i - 1] : older[i].newestWith(tags[i], segments.start());
       }

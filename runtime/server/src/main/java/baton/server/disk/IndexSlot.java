@@ -22,9 +22,23 @@ final class IndexSlot {
 
   private IndexSlot() {}
 
-  static int tagOf(long hash) {
-    int tag = tagIn(hash);
-    return tag == 0 ? 1 : tag;
+  /** The lowest bit says whether the hash is of a name or of a whole key. See {@link KeyTags}. */
+  static int tagOf(long hash, boolean isOfAName) {
+    int even = tagIn(hash) & ~1;
+    return isOfAName ? even + 1 : even == 0 ? 2 : even;
+  }
+
+  static boolean isOfAName(int tag) {
+    return (tag & 1) != 0;
+  }
+
+  /** How many of those slots have the tag of a name. */
+  static int countNames(long[] slots, int length) {
+    int count = 0;
+    for (int i = 0; i < length; i++) {
+      count += isOfAName(tagIn(slots[i])) ? 1 : 0;
+    }
+    return count;
   }
 
   static long of(int tag, long address) {

@@ -2,7 +2,7 @@ package baton.server.disk;
 
 import static baton.server.disk.IndexSlot.NO_ADDRESS;
 
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -73,13 +73,18 @@ final class IndexTable {
     return older;
   }
 
+  /** Likewise, and also null if they are known to lack that tag. */
+  SlotFile olderSlotsFor(int tag) {
+    return older != null && older.filter().mayHave(tag) ? older : null;
+  }
+
   /**
    * The highest address with that tag, which nearly always has the wanted key, or {@link
    * IndexSlot#NO_ADDRESS} if no key has that tag.
    */
   long newestWith(int tag) throws StoreCorrupted {
     long newest = newestRecentWith(tag);
-    return newest != NO_ADDRESS || older == null
+    return newest != NO_ADDRESS || olderSlotsFor(tag) == null
         ? newest
         : older.newestWith(tag, shared.segments().start());
   }
@@ -118,7 +123,7 @@ final class IndexTable {
   }
 
   /** Gives an empty table its slots, which are in order. */
-  void fill(LongList slots, long theirLiveBytes) throws IOException {
+  void fill(LongArrayList slots, long theirLiveBytes) throws IOException {
     liveBytes = theirLiveBytes;
     if (slots.size() < shared.space().slotsWithoutFile() / 2) {
       recent = new long[recent.length + 2 * slots.size()];
@@ -127,7 +132,8 @@ final class IndexTable {
       countAsWithoutFile(recent.length);
       return;
     }
-    try (SlotFileWriter writer = shared.space().newFile(slots.size())) {
+    int nameCount = IndexSlot.countNames(slots.elements(), slots.size());
+    try (SlotFileWriter writer = shared.space().newFile(slots.size(), nameCount)) {
       for (int i = 0; i < slots.size(); i++) {
         writer.add(slots.getLong(i));
       }
@@ -215,7 +221,7 @@ final class IndexTable {
   }
 
   private Match findOlder(byte[] key, int tag, long before) throws StoreCorrupted {
-    if (older == null) {
+    if (olderSlotsFor(tag) == null) {
       return null;
     }
     Match best = null;
@@ -317,7 +323,9 @@ final class IndexTable {
     long start = shared.segments().start();
     long[] added = sortedByTag(recent, recentCount);
     int maxSlots = added.length + (older == null ? 0 : older.slotCount() - outdatedCount);
-    try (SlotFileWriter writer = shared.space().newFile(maxSlots)) {
+    int maxNames =
+        IndexSlot.countNames(added, added.length) + (older == null ? 0 : older.filter().tagCount());
+    try (SlotFileWriter writer = shared.space().newFile(maxSlots, maxNames)) {
       Merger merger = new Merger(added, start, writer);
       if (older != null) {
         BitSet skipped = new BitSet(older.homeCount());

@@ -5,6 +5,7 @@ import static baton.server.disk.IndexSlot.NO_ADDRESS;
 
 import baton.engine.state.HashedKey;
 import baton.server.memory.PageRange;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -59,7 +60,7 @@ final class IndexTables {
   }
 
   /** Gives an empty table its slots, in order. During a rebuild, several threads may do that. */
-  void fill(int partition, LongList slots, long theirLiveBytes, long theirLastingBytes)
+  void fill(int partition, LongArrayList slots, long theirLiveBytes, long theirLastingBytes)
       throws IOException {
     addLasting(partition, theirLastingBytes);
     tables.get(partition).fill(slots, theirLiveBytes);
@@ -126,7 +127,7 @@ final class IndexTables {
       }
       int tag = tags.of(key);
       if (table.newestRecentWith(tag) == NO_ADDRESS
-          && table.olderSlots() instanceof SlotFile older
+          && table.olderSlotsFor(tag) instanceof SlotFile older
           && !older.pagesOf(tag).isInMemory()) {
         return older.pagesOf(tag);
       }

@@ -31,8 +31,8 @@ final class KeyTags {
 
   /** A type that has never been stored is absent under any tag. */
   int of(HashedKey key) {
-    return IndexSlot.tagOf(
-        choices.get(key.typeSummary()) == BY_NAME ? key.nameHash(seed) : key.hash());
+    boolean isByName = choices.get(key.typeSummary()) == BY_NAME;
+    return IndexSlot.tagOf(isByName ? key.nameHash(seed) : key.hash(), isByName);
   }
 
   /** For a change that is in the store. */
@@ -42,7 +42,7 @@ final class KeyTags {
     if (choices.get(type) == UNSEEN) {
       choices.compareAndSet(type, UNSEEN, entry.isInBlock() ? BY_NAME : BY_KEY);
     }
-    return IndexSlot.tagOf(
-        choices.get(type) == BY_NAME ? change.nameHash(seed) : change.keyHash(seed));
+    boolean isByName = choices.get(type) == BY_NAME;
+    return IndexSlot.tagOf(isByName ? change.nameHash(seed) : change.keyHash(seed), isByName);
   }
 }

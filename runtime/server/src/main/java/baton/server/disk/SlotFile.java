@@ -16,8 +16,9 @@ import java.util.BitSet;
  * their checksum, which every read checks.
  *
  * @param salt keeps a line from passing in another file
+ * @param filter callers ask it first, so that most absent tags cost no read
  */
-record SlotFile(MappedFile words, long salt, int homeCount, int slotCount) {
+record SlotFile(MappedFile words, long salt, int homeCount, int slotCount, TagFilter filter) {
   static final int WORDS_IN_A_LINE = 8;
   static final int SLOTS_IN_A_LINE = WORDS_IN_A_LINE - 1;
 

@@ -24,13 +24,16 @@ final class SlotFileWriter implements Closeable {
   private final ByteBuffer buffer;
   private final long[] words;
   private final int homeCount;
+  private final TagFilter.Builder filter;
   private final long salt = ThreadLocalRandom.current().nextLong();
   private int writtenWords;
   private int nextPlace;
   private int slotCount;
 
   /** At least a fifth of the places stay empty. The buffer holds whole lines. */
-  SlotFileWriter(Path file, ByteBuffer buffer, int maxSlots) throws IOException {
+  SlotFileWriter(Path file, ByteBuffer buffer, int maxSlots, TagFilter.Builder filter)
+      throws IOException {
+    this.filter = filter;
     channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE);
     this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
     words = new long[buffer.capacity() / Long.BYTES];
@@ -39,6 +42,7 @@ final class SlotFileWriter implements Closeable {
 
   void add(long slot) throws IOException {
     putAt(Math.max(nextPlace, IndexSlot.homeOf(IndexSlot.tagIn(slot), homeCount)), slot);
+    filter.add(IndexSlot.tagIn(slot));
     slotCount++;
   }
 
@@ -47,7 +51,7 @@ final class SlotFileWriter implements Closeable {
     write(Math.ceilDiv(nextPlace, SLOTS_IN_A_LINE) * WORDS_IN_A_LINE - writtenWords);
     MappedFile mapped = new MappedFile(channel, (long) writtenWords * Long.BYTES);
     mapped.load();
-    return new SlotFile(mapped, salt, homeCount, slotCount);
+    return new SlotFile(mapped, salt, homeCount, slotCount, filter.buildBeside(mapped));
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Divides the index's share of the heap among the partitions' {@link IndexTable}s, and creates the
- * files to which they spill.
+ * files to which they spill. The filters of those files may take half as much again.
  */
 final class TableSpace {
   /** For each table, if all of them fit in half of what they may take. */
@@ -29,6 +29,7 @@ final class TableSpace {
   private final Path folder;
   private final long maxSlots;
   private final long maxSlotsWithoutFiles;
+  private final long maxFilterBytes;
   private final AtomicLong slotsWithoutFiles = new AtomicLong();
   private final ThreadLocal<ByteBuffer> buffers =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(64 << 10));
@@ -38,6 +39,7 @@ final class TableSpace {
     this.folder = folder;
     maxSlots = maxHeapBytes / HEAP_BYTES_FOR_A_SLOT;
     maxSlotsWithoutFiles = maxHeapBytes / 2 / Long.BYTES;
+    maxFilterBytes = maxHeapBytes / 2;
   }
 
   void tableAdded() {
@@ -73,9 +75,10 @@ final class TableSpace {
     slotsWithoutFiles.addAndGet(change);
   }
 
-  SlotFileWriter newFile(int slotCount) throws IOException {
+  SlotFileWriter newFile(int slotCount, int nameCount) throws IOException {
     // A file loses its name as soon as it is open, but two threads may be opening one at once.
     Path file = folder.resolve("table" + Thread.currentThread().threadId());
-    return new SlotFileWriter(file, buffers.get(), slotCount);
+    TagFilter.Builder filter = new TagFilter.Builder(nameCount, maxFilterBytes / tableCount.get());
+    return new SlotFileWriter(file, buffers.get(), slotCount, filter);
   }
 }

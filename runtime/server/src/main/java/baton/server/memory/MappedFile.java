@@ -70,6 +70,11 @@ public final class MappedFile implements AutoCloseable {
     advise(Madvise.POPULATE_FOR_READING, 0, sizeBytes);
   }
 
+  /** Copies those words to memory that is not paged to this file, but is freed with it. */
+  public MemorySegment keepBeside(long[] words) {
+    return arena.allocateFrom(ValueLayout.JAVA_LONG, words);
+  }
+
   @Override
   public void close() {
     arena.close();

@@ -29,7 +29,11 @@ class SlotFileTest {
   @BeforeEach
   void write() throws IOException {
     try (var writer =
-        new SlotFileWriter(folder.resolve("table"), ByteBuffer.allocateDirect(256), slots.length)) {
+        new SlotFileWriter(
+            folder.resolve("table"),
+            ByteBuffer.allocateDirect(256),
+            slots.length,
+            new TagFilter.Builder(slots.length, 1 << 20))) {
       for (long slot : slots) {
         writer.add(slot);
       }
@@ -85,7 +89,8 @@ class SlotFileTest {
     try (FileChannel channel =
             FileChannel.open(Files.write(folder.resolve("harmed"), bytes.array()));
         MappedFile mapped = new MappedFile(channel, channel.size())) {
-      SlotFile harmed = new SlotFile(mapped, file.salt(), file.homeCount(), file.slotCount());
+      SlotFile harmed =
+          new SlotFile(mapped, file.salt(), file.homeCount(), file.slotCount(), file.filter());
       int line = harmedWord / SlotFile.WORDS_IN_A_LINE;
       for (long slot : slots) {
         int tag = IndexSlot.tagIn(slot);
