@@ -32,7 +32,7 @@ class FaultCampaignTest {
       processes_killed_by_requests schedulers_killed_by_requests innocents_running_at_a_stop
       quarantined quarantined_calls_refused released
       stands struck_on_the_way struck_at_deadline duplicate_requests answers_out_of_order
-      cold_reads
+      cold_asks cold_reads
       read_copies recalls copy_recalls rerouted_joins versions_held_back struck_for_missing_object
       struck_for_later_stamp struck_as_heavy overdue_attempts appends_hedged replay_slices
       stretches_replayed_side_by_side stretches_replayed_again

@@ -139,6 +139,7 @@ public final class Shard {
   /** Its messages are not set aside again, and none of them depends on who sent it. */
   public void fetched(ColdReads.Fetch fetch, long nowNanos) {
     coldReads.ended();
+    owner.inbox().fetched(fetch.asked(), nowNanos);
     sort(outbox.self(), ByteSlice.of(fetch.messages()).reader(), null, nowNanos);
     emptyInbox(null, nowNanos);
   }

@@ -61,6 +61,8 @@ public enum SchedulerCounter {
   GRANTS,
   /** Asks that were answered with another host, or with the object's size. */
   REFUSED_ASKS,
+  /** Asks that waited for their objects to come from the disk. */
+  COLD_ASKS,
   /** Busy objects that went to a much heavier one on a lower host. */
   PULLED_DOWN,
   READ_COPIES,

@@ -50,6 +50,12 @@ public final class Home extends ValueSlot {
   /** Null until a host has had to wait. */
   List<Waiter> waiters;
 
+  /**
+   * The asks that wait for its value to come from the disk, or null. It is lent to nobody before
+   * they are answered, so no loan or return of it can overtake an ask.
+   */
+  List<OwnerInbox.Mail> coldAsks;
+
   /** The oldest age that its present holders have been told of. */
   long recalledAge = Long.MAX_VALUE;
 

@@ -249,7 +249,7 @@ final class Homes {
     for (int i = 0; i < recent.size(); i++) {
       Home home = recent.get(i);
       home.isRecent = false;
-      if (home.isFree() && !home.isHeldBack) {
+      if (home.isFree() && !home.isHeldBack && home.coldAsks == null) {
         require(!home.hasWaiters(), "nobody waits for a free object", home);
         long stamp = latestStampOf(home);
         table.markIdle(home.handle, stamp);
@@ -294,7 +294,8 @@ final class Homes {
     return home;
   }
 
-  private boolean isWorthReading(Home home) {
+  /** Whether it has no value, and is not known to be large. */
+  boolean isWorthReading(Home home) {
     return !home.hasValue() && home.sizeBytes() < largeBytes;
   }
 

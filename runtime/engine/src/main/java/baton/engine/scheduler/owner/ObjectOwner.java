@@ -87,7 +87,7 @@ public final class ObjectOwner {
     maxNeededStaleBytes = context.roomBytes() / STALE_VALUES_IN_A_ROOM;
     maxInheritedBytes = context.roomBytes() / topology.shardCount();
     heat = new Heat(tuning.heatSlotBits(), types.count());
-    inbox = new OwnerInbox(context, outbox.self(), homes, heat);
+    inbox = new OwnerInbox(context, outbox.self(), homes, heat, this::answerColdAsks);
   }
 
   /** For the owner of this worker's next generation. */
@@ -197,13 +197,13 @@ public final class ObjectOwner {
 
   Home homeOf(EntityType type, String key) {
     require(topology.ownerOf(key) == outbox.self(), "a key is asked of its owner", key);
-    return homes.get(type, key);
+    return answerColdAsks(homes.get(type, key));
   }
 
   /** Like {@link #homeOf}, but returns null rather than wait for the disk. */
   Home homeInMemory(EntityType type, String key) {
     Home home = homes.open(homes.newHome(type, key));
-    return homes.isOnDisk(home) ? null : homes.withValueUnlessLarge(home);
+    return homes.isOnDisk(home) ? null : answerColdAsks(homes.withValueUnlessLarge(home));
   }
 
   /** Whether it is hot or large, and so belongs with a host. */
@@ -236,6 +236,7 @@ public final class ObjectOwner {
 
   Loan lendAsLuggage(Home home, long age, boolean isWide) {
     require(home.isFree(), "an object has one holder at a time", home);
+    require(home.coldAsks == null, "no loan overtakes an ask", home);
     counters.increment(SchedulerCounter.LUGGAGE_LOANS);
     home.holder = Home.LUGGAGE;
     home.borrowerAge = age;
@@ -361,6 +362,20 @@ public final class ObjectOwner {
     Home home = homeOf(join.needs().getFirst().type(), join.needs().getFirst().key());
     outbox.send(hostOf(home), join.routed());
     outbox.sendToOrigin(join.age(), busy(home, ActorMessage.Busy.UNASKED, false));
+  }
+
+  /** Its value must have been read. */
+  private Home answerColdAsks(Home home) {
+    if (home.coldAsks != null) {
+      List<OwnerInbox.Mail> asks = home.coldAsks;
+      home.coldAsks = null;
+      homes.mayForget(home);
+      for (OwnerInbox.Mail mail : asks) {
+        counters.increment(SchedulerCounter.COLD_ASKS);
+        ask(mail.sender, (ActorMessage.Ask) mail.message(), home);
+      }
+    }
+    return home;
   }
 
   private void ask(int host, ActorMessage.Ask ask, Home home) {

@@ -30,6 +30,9 @@ public final class OwnerInbox {
 
     private final ActorMessage message;
 
+    /** Whether that home's value was on the disk when its group was opened. */
+    private boolean isCold;
+
     private Mail(int sender, ActorMessage message) {
       this.sender = sender;
       this.message = message;
@@ -50,6 +53,7 @@ public final class OwnerInbox {
   private final int self;
   private final Homes homes;
   private final Heat heat;
+  private final Consumer<Home> coldAskAnswerer;
 
   // The group that is being gathered: its messages, its new homes and those that come back.
   private final List<Mail> group = new ArrayList<>();
@@ -64,7 +68,9 @@ public final class OwnerInbox {
   @SuppressWarnings("unused")
   private long prefetched;
 
-  OwnerInbox(ActorContext context, int self, Homes homes, Heat heat) {
+  OwnerInbox(
+      ActorContext context, int self, Homes homes, Heat heat, Consumer<Home> coldAskAnswerer) {
+    this.coldAskAnswerer = coldAskAnswerer;
     this.context = context;
     this.self = self;
     this.homes = homes;
@@ -100,26 +106,26 @@ public final class OwnerInbox {
   }
 
   /**
-   * Hands out the group. It sets aside the messages that would wait for the disk. A host's ask is
-   * never set aside, since it must keep its order with that host's returns.
+   * Hands out the group. It sets aside the messages that would wait for the disk.
    *
    * @param cold null if none may be set aside
    */
   public void deliver(ColdReads cold, long nowNanos, Consumer<Mail> receiver) {
     heat.advance(nowNanos);
     prefetch();
-    int readyCount = 0;
     for (int i = 0; i < group.size(); i++) {
-      Mail mail = group.get(i);
-      if (open(mail, cold != null && !(mail.message instanceof ActorMessage.Ask))) {
-        group.set(readyCount++, mail);
-      } else {
-        cold.add(mail.named.storedKey, mail.message);
-      }
+      open(group.get(i), cold != null);
     }
     homes.readExpected();
-    for (int i = 0; i < readyCount; i++) {
-      receiver.accept(group.get(i));
+    for (int i = 0; i < group.size(); i++) {
+      Mail mail = group.get(i);
+      if (mail.isCold && homes.isWorthReading(mail.named)) {
+        setAside(mail, cold);
+        continue;
+      } else if (mail.named != null && mail.named.coldAsks != null) {
+        coldAskAnswerer.accept(mail.named);
+      }
+      receiver.accept(mail);
     }
     homes.noteIdle();
     homes.dropValues();
@@ -127,16 +133,44 @@ public final class OwnerInbox {
     groupBytes = 0;
   }
 
-  /** Finds or adds its home. Returns false if it may wait for the disk, and has to. */
-  private boolean open(Mail mail, boolean mayWait) {
+  /** Answers the asks that still wait in those homes, whose values have been fetched. */
+  public void fetched(List<Home> asked, long nowNanos) {
+    heat.advance(nowNanos);
+    List<Home> waiting = asked.stream().filter(home -> home.coldAsks != null).toList();
+    waiting.forEach(homes::expect);
+    homes.readExpected();
+    waiting.forEach(coldAskAnswerer);
+  }
+
+  /**
+   * Finds or adds its home. An ask for an object that is lent may not wait, since it must keep its
+   * order with that object's return.
+   */
+  private void open(Mail mail, boolean mayWait) {
     if (mail.named != null) {
       mail.named = homes.open(mail.named);
-      if (mayWait && homes.isOnDisk(mail.named)) {
-        return false;
+      mail.isCold =
+          mayWait
+              && (mail.named.isFree() || !(mail.message instanceof ActorMessage.Ask))
+              && homes.isOnDisk(mail.named);
+      if (!mail.isCold) {
+        homes.expect(mail.named);
       }
-      homes.expect(mail.named);
     }
-    return true;
+  }
+
+  private static void setAside(Mail mail, ColdReads cold) {
+    Home home = mail.named;
+    if (mail.message instanceof ActorMessage.Ask) {
+      require(home.isFree(), "only an ask for a free object waits for the disk", home);
+      if (home.coldAsks == null) {
+        home.coldAsks = new ArrayList<>(1);
+        cold.addAsked(home);
+      }
+      home.coldAsks.add(mail);
+    } else {
+      cold.add(home.storedKey, mail.message);
+    }
   }
 
   private Home want(EntityType type, String key) {
