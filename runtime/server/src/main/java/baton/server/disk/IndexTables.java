@@ -117,8 +117,11 @@ final class IndexTables {
     }
   }
 
-  /** The pages that reading that key would wait for next, or null if there are none. */
-  PageRange missingPagesOf(HashedKey key) throws StoreCorrupted {
+  /**
+   * The pages that one step of reading that key needs, or null if there are none. It reads those of
+   * the earlier steps.
+   */
+  PageRange pagesOf(HashedKey key, Paging.Step step) throws StoreCorrupted {
     long stamp = shared.readLock().acquire();
     try {
       IndexTable table = tables.get(key.partition());
@@ -126,13 +129,18 @@ final class IndexTables {
         return null;
       }
       int tag = tags.of(key);
-      if (table.newestRecentWith(tag) == NO_ADDRESS
-          && table.olderSlotsFor(tag) instanceof SlotFile older
-          && !older.pagesOf(tag).isInMemory()) {
-        return older.pagesOf(tag);
+      if (step == Paging.Step.INDEX) {
+        SlotFile older =
+            table.newestRecentWith(tag) == NO_ADDRESS ? table.olderSlotsFor(tag) : null;
+        return older == null ? null : older.pagesOf(tag);
       }
       long newest = table.newestWith(tag);
-      return newest == NO_ADDRESS ? null : shared.segments().missingPagesAt(newest);
+      if (newest == NO_ADDRESS) {
+        return null;
+      }
+      return step == Paging.Step.START_OF_RECORD
+          ? shared.segments().firstPagesAt(newest)
+          : shared.segments().furtherPagesAt(newest);
     } finally {
       shared.readLock().release(stamp);
     }

@@ -15,8 +15,14 @@ final class Paging {
   /** Checking this many keys takes about as long as a dozen waits for a quick disk. */
   private static final int CHECKS_AFTER_A_MISS = 4_096;
 
-  /** A look-up reads the index, then the start of a record, and then its rest. */
-  private static final int DEPENDENT_READS = 3;
+  /** What a look-up reads, in order. Each tells where the next lies. */
+  enum Step {
+    INDEX,
+    START_OF_RECORD,
+    REST_OF_RECORD
+  }
+
+  private static final List<Step> STEPS = List.of(Step.values());
 
   private final IndexTables tables;
 
@@ -34,26 +40,34 @@ final class Paging {
     if (dueChecks <= 0 && ++askedCount % KEYS_FOR_A_SAMPLE != 0) {
       return true;
     }
-    boolean isInMemory = tables.missingPagesOf(key) == null;
+    boolean isInMemory = hasAllPagesOf(key);
     dueChecks = isInMemory ? Math.max(0, dueChecks - 1) : CHECKS_AFTER_A_MISS;
     return isInMemory;
   }
 
-  /** The disk gets the reads of all the keys at once, and no lock is held while they wait. */
+  /**
+   * The disk gets the reads of all the keys at once, and no lock is held while they wait. Asking
+   * for a page that is in memory costs no more than asking whether it is.
+   */
   void fetch(List<HashedKey> keys) throws StoreCorrupted {
-    List<HashedKey> left = keys;
-    for (int round = 0; round < DEPENDENT_READS; round++) {
-      List<HashedKey> missing = new ArrayList<>();
+    for (Step step : STEPS) {
       List<PageRange> pages = new ArrayList<>();
-      for (HashedKey key : left) {
-        if (tables.missingPagesOf(key) instanceof PageRange range) {
+      for (HashedKey key : keys) {
+        if (tables.pagesOf(key, step) instanceof PageRange range) {
           range.request();
           pages.add(range);
-          missing.add(key);
         }
       }
       pages.forEach(PageRange::await);
-      left = missing;
     }
+  }
+
+  private boolean hasAllPagesOf(HashedKey key) throws StoreCorrupted {
+    for (Step step : STEPS) {
+      if (tables.pagesOf(key, step) instanceof PageRange range && !range.isInMemory()) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -211,15 +211,16 @@ final class Segments implements Closeable {
     return next;
   }
 
-  /** The pages that reading that record would wait for next, or null if there are none. */
-  PageRange missingPagesAt(long address) {
-    PageRange first = fileAt(address).pagesOf(positionOf(address), Long.BYTES);
-    if (!first.isInMemory()) {
-      return first;
-    }
+  /** Those that hold the length of that record. */
+  PageRange firstPagesAt(long address) {
+    return fileAt(address).pagesOf(positionOf(address), Long.BYTES);
+  }
+
+  /** All of that record's, or null if it has only the first ones, which this reads. */
+  PageRange furtherPagesAt(long address) {
     PageRange all =
         fileAt(address).pagesOf(positionOf(address), sizeOf(Math.max(0, lengthAt(address))));
-    return all.equals(first) || all.isInMemory() ? null : all;
+    return all.pageCount() > firstPagesAt(address).pageCount() ? all : null;
   }
 
   /** Adds two places, which cover most records. */
