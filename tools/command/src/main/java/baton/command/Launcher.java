@@ -32,7 +32,7 @@ import picocli.CommandLine.ParseResult;
 public final class Launcher {
   public static final String VERSION = "baton 0.3.1";
   public static final int FAILED = 1;
-  private static final int MISUSED = 2;
+  public static final int MISUSED = 2;
 
   /** What the JVM puts in an argument for bytes that it cannot decode. */
   private static final String UNDECODED = Character.toString(0xFFFD);

@@ -41,6 +41,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -48,13 +49,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** {@code baton worker}. */
 @Command(
     name = "worker",
-    description = "Runs one worker, in the foreground. On SIGTERM it hands its work over first.")
+    description =
+        "Runs one worker, or several for a large machine, in the foreground. On SIGTERM it hands its work over first.")
 public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
   private static final Logger LOG = LoggerFactory.getLogger("baton.Worker");
 
@@ -94,6 +98,9 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
 
   @Mixin TopicOptions topic = new TopicOptions();
 
+  @Spec CommandSpec spec;
+
+  @Mixin ProcessOptions processes = new ProcessOptions();
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin TuningOptions tuning = new TuningOptions();
   @Mixin EffectOptions effects = new EffectOptions();
@@ -103,7 +110,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
       names = "--expect-workers",
       paramLabel = "N",
       description =
-          "A cold start waits a little longer while there are fewer, and `baton status` fails. Default: 1.")
+          "A cold start waits a little longer while there are fewer, and `baton status` fails. It counts processes. Default: as --processes.")
   int expectedWorkers = 1;
 
   @Option(
@@ -163,6 +170,62 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
     checkDrain();
     HostNames.await(address, logNodes);
     http.requireCallTokenBesideUsers();
+    if (processes.isSupervised()) {
+      Supervisor.endWithSupervisor();
+      name = ProcessOptions.nameOf(processes.number, name);
+      folder = ProcessOptions.folderOf(processes.number, folder);
+      address = address.plusPorts(processes.number * PeerIdentity.PORT_COUNT);
+      http.port += processes.number;
+      return serve();
+    }
+    return processes.count() > 1 ? supervise(processes.count()) : serve();
+  }
+
+  /** Only the first worker's folder remembers its protections, so all wait for that check. */
+  private int supervise(int count) throws IOException, InterruptedException {
+    int peerPortCount = count * PeerIdentity.PORT_COUNT;
+    if (http.port < address.port() + peerPortCount && address.port() < http.port + count) {
+      throw new UsageException(
+          "%d processes take %d ports from --port on, and %d from that of --address, which overlap."
+              .formatted(count, count, peerPortCount));
+    }
+    Flags.requireFreePorts(address, peerPortCount);
+    Flags.requireFreePorts(HttpOptions.addressOf(http.settings(folder, address.host())), count);
+    boolean hasPeerTls = loadPeerTls().isPresent();
+    try (Closeable _ = WorkerFolder.take(folder)) {
+      keepProtections(hasPeerTls);
+    }
+    Supervisor supervisor = new Supervisor(count, number -> commandOf(number, count));
+    ProcessOutput.atExit("leave", supervisor::stop);
+    return supervisor.run();
+  }
+
+  /** The operator's own options for Java come last, and so apply to each process. */
+  private ProcessBuilder commandOf(int number, int count) {
+    List<String> words = new ArrayList<>();
+    words.add(Path.of(System.getProperty("baton.home"), "bin", "baton").toString());
+    words.addAll(spec.root().commandLine().getParseResult().originalArgs());
+    words.add(ProcessOptions.NUMBER_FLAG + "=" + number);
+    if (!spec.commandLine().getParseResult().hasMatchedOption("--expect-workers")) {
+      words.add("--expect-workers=" + count);
+    }
+    List<String> share =
+        ProcessOptions.javaOptionsForOneOf(count, Runtime.getRuntime().availableProcessors());
+    ProcessBuilder builder = new ProcessBuilder(words);
+    builder.environment().put("BATON_NO_BUILD", "1");
+    builder
+        .environment()
+        .merge("BATON_JAVA_OPTS", String.join(" ", share), (own, shared) -> shared + " " + own);
+    return builder;
+  }
+
+  /** The caller holds the folder's lock. */
+  private void keepProtections(boolean hasPeerTls) throws IOException {
+    WorkerFolder.requireTokensKnown(folder, http);
+    effects.addTo(http.protections()).with("--peer-cert", hasPeerTls).keepIn(folder);
+  }
+
+  private int serve() throws Exception {
     HttpSettings httpSettings = http.settings(folder, address.host());
     Webhooks webhooks = effects.webhooks();
     URI collector = spans.collector();
@@ -174,9 +237,8 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
     Flags.requireFreePorts(HttpOptions.addressOf(httpSettings), 1);
     NativeLibraries.load();
     try (Closeable _ = WorkerFolder.take(folder)) {
-      WorkerFolder.requireTokensKnown(folder, http);
+      keepProtections(tls.isPresent());
       http.followIssuer();
-      effects.addTo(http.protections()).with("--peer-cert", tls.isPresent()).keepIn(folder);
       StartTimes times = new StartTimes();
       times.ended("launch");
       // After a power loss the log takes longest to return, and the time until then is free.

@@ -123,7 +123,15 @@ class KeptSettingsTest {
   @Test
   void everyFlagIsKeptOrRefusedOrAppliesToOneCommand() {
     Set<String> refused =
-        Set.of("--name", "--address", "--dir", "--kafka", "--port", "--expect-workers");
+        Set.of(
+            "--name",
+            "--address",
+            "--dir",
+            "--kafka",
+            "--port",
+            "--expect-workers",
+            "--processes",
+            "--process-number");
     for (String flag : flagsOf(Main.commandLine().getSubcommands().get("worker"))) {
       assertThat(
               KeptFlags.isKnown(flag)
