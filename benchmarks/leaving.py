@@ -2,6 +2,7 @@
 """Checks the ways in which data leaves Baton, on real processes on this host.
 
   benchmarks/leaving.py sql      an export and then the feed, across a failover, give the audit's totals in PostgreSQL
+  benchmarks/leaving.py history  the time to replay one sale, and to show its wallet's history, among all of a run's requests
   benchmarks/leaving.py waits    p99 with and without a backup running
   benchmarks/leaving.py restore  a restore onto other ports, to before a bad deploy, gives the serial run's state
   benchmarks/leaving.py erase    after `baton purge`, no node's files hold an erased person's email
@@ -9,7 +10,7 @@
 
 `sql` needs psql, and a database in PGHOST, PGPORT and so on. It replaces the schema `baton` there.
 """
-import argparse, concurrent.futures, contextlib, json, os, pathlib, shutil, statistics, subprocess, sys, tempfile
+import argparse, concurrent.futures, contextlib, itertools, json, os, pathlib, shutil, statistics, subprocess, sys, tempfile
 import threading, time, urllib.error, urllib.request, uuid
 
 HOME = pathlib.Path(__file__).resolve().parent.parent
@@ -148,6 +149,33 @@ def sql():
         for name, (audited, summed) in totals.items():
             print(f'{name:30} audit {audited:>16,}   SQL {summed:>16,}')
         return all(audited == summed for audited, summed in totals.values())
+
+
+def timed(*arguments: object) -> list[dict]:
+    """Returns the lines that the command prints."""
+    began, used = time.monotonic(), os.times()
+    lines = [json.loads(line) for line in baton(*arguments).splitlines()]
+    cpu = sum(os.times()[2:4]) - sum(used[2:4])
+    print(f'{arguments[0]} {arguments[1]}: {len(lines)} lines in {time.monotonic() - began:.1f} s, with {cpu:.0f} s of CPU', flush=True)
+    return lines
+
+
+def history() -> bool:
+    """No base is written, so the log reaches back over every request."""
+    with Cluster('cluster', flags.port, settings=['keepFeedSeconds=86400', f'minBytesBetweenBases={1 << 40}']) as cluster:
+        cluster.up()
+        finish(cluster.bench(1, '--bulk', 100))
+        last = cluster.call(request('Audit', 'balances', []))['reply']['position']
+        feed = spawn('feed', '--dir', cluster.folder, '--only', 'reply', stdout=subprocess.PIPE)
+        sales = [json.loads(line) for line in itertools.islice((line for line in feed.stdout if '"seats"' in line), 0, 60_000, 20_000)]
+        feed.terminate()
+        print(f'The log has {last:,} positions.')
+        for sale in sales:
+            again, = timed('replay', sale['id'], '--log', cluster.log)
+            wallet = next(each['entity'] for each in again['entities'] if each['entity'].startswith('Wallet/'))
+            if again['result'] != sale['result'] or not timed('history', wallet, '--log', cluster.log):
+                return False
+        return bool(sales)
 
 
 def waits():
@@ -344,7 +372,7 @@ def forget():
 
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-parser.add_argument('check', choices=['sql', 'waits', 'restore', 'erase', 'forget'])
+parser.add_argument('check', choices=['sql', 'history', 'waits', 'restore', 'erase', 'forget'])
 parser.add_argument('--port', type=int, default=9000, help='uses a thousand ports from here on')
 parser.add_argument('--workers', type=int, default=3)
 parser.add_argument('--worker-memory', type=int, default=1500, help='in MB')
