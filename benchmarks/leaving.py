@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
 """Checks the ways in which data leaves Baton, on real processes on this host.
 
-  benchmarks/leaving.py sql      an export and then the feed, across a failover, give the audit's totals in PostgreSQL
+  benchmarks/leaving.py sql      how far `baton sync` lags, and whether it gives the audit's totals across a failover
   benchmarks/leaving.py history  the time to replay one sale, and to show its wallet's history, among all of a run's requests
   benchmarks/leaving.py waits    p99 with and without a backup running
   benchmarks/leaving.py restore  a restore onto other ports, to before a bad deploy, gives the serial run's state
   benchmarks/leaving.py erase    after `baton purge`, no node's files hold an erased person's email
   benchmarks/leaving.py forget   nor do they after a while without it, on an idle cluster that is restarted meanwhile
 
-`sql` needs psql, and a database in PGHOST, PGPORT and so on. It replaces the schema `baton` there.
+`sql` needs PostgreSQL's programs, and starts a server of its own.
 """
 import argparse, concurrent.futures, contextlib, itertools, json, os, pathlib, shutil, statistics, subprocess, sys, tempfile
 import threading, time, urllib.error, urllib.request, uuid
@@ -79,73 +79,66 @@ def await_line(bench, text):
     sys.exit('The benchmark ended early.')
 
 
-# No JSON line holds either control character, so COPY takes each line whole.
-COPY = r"COPY incoming FROM STDIN (FORMAT csv, QUOTE e'\x01', DELIMITER e'\x02');" + '\n'
-SCHEMA = '''
-DROP SCHEMA IF EXISTS baton CASCADE; CREATE SCHEMA baton;
-CREATE TABLE baton.entities (name text PRIMARY KEY, fields jsonb NOT NULL);
-CREATE TABLE baton.mark AS SELECT -1::bigint AS through, '-1'::text AS token;
-CREATE TEMPORARY TABLE incoming (line jsonb) ON COMMIT DELETE ROWS;
-'''
-APPLY = '''\\.
-DELETE FROM baton.entities WHERE name IN (SELECT line->>'entity' FROM incoming WHERE line->'fields' = 'null');
-INSERT INTO baton.entities SELECT line->>'entity', line->'fields' FROM incoming WHERE line->'fields' <> 'null'
-  ON CONFLICT (name) DO UPDATE SET fields = excluded.fields;
-UPDATE baton.mark SET token = '{0}', through = substring('{0}' FROM '^-?[0-9]+')::bigint;
-COMMIT;
-BEGIN;
-''' + COPY
 TOTALS = {
-    'orders': "SELECT count(*) FROM baton.entities WHERE name LIKE 'Order/%'",
-    'seats held': """SELECT count(*) FROM baton.entities, jsonb_array_elements(fields->'holders') holder
-                     WHERE name LIKE 'Section/%' AND holder <> 'null'""",
-    "cents in promoters' wallets": "SELECT sum((fields->>'cents')::bigint) FROM baton.entities WHERE name LIKE 'Wallet/%.promoter'",
-    "cents out of buyers' wallets": """SELECT sum((hold->>'cents')::bigint) FROM baton.entities, jsonb_array_elements(fields->'holds') hold
-                     WHERE name LIKE 'Order/%' AND fields->'cancelled' = 'false'""",
+    'orders': 'SELECT count(*) FROM baton."Order"',
+    'seats held': """SELECT count(*) FROM baton."Section", jsonb_array_elements(holders) holder WHERE holder <> 'null' """,
+    "cents in promoters' wallets": """SELECT sum(cents) FROM baton."Wallet" WHERE key LIKE '%.promoter' """,
+    "cents out of buyers' wallets": 'SELECT sum(cents) FROM (%s) report' % (KESTREL.parent / 'sql/revenue.sql').read_text().rstrip(';\n'),
 }
 
 
-def load_and_follow(export, mark, feed):
-    """Each mark commits with its changes, so the tables always hold the state at some position."""
-    with subprocess.Popen(['psql', '-qX', '-v', 'ON_ERROR_STOP=1'], stdin=subprocess.PIPE, text=True) as psql:
-        psql.stdin.write(SCHEMA + 'BEGIN;\n' + COPY)
-        for file in export.glob('*.jsonl'):
-            psql.stdin.writelines(file.open())
-        psql.stdin.write(APPLY.format(mark))
-        for line in feed.stdout:
-            if line.startswith('{"kind":"mark"'):
-                psql.stdin.write(APPLY.format(json.loads(line)['mark']))
-                psql.stdin.flush()
-            else:
-                psql.stdin.write(line)
+class Postgres(contextlib.AbstractContextManager):
+    """A new server on this host. It syncs its commits, and has the memory of a small reporting database."""
+
+    def __init__(self, port: int) -> None:
+        self.url = f'postgresql://admin@127.0.0.1:{port}/postgres'
+        self.folder = tempfile.mkdtemp(prefix='baton-postgres-')
+        if os.geteuid() == 0:
+            shutil.chown(self.folder, 'nobody')
+        self.run('initdb', '-U', 'admin', '-A', 'trust', '-E', 'UTF8', '--locale=C')
+        self.run('pg_ctl', 'start', '-l', 'log', '-o', f"-p {port} -h 127.0.0.1 -k '' -c shared_buffers=4GB -c max_wal_size=16GB")
+
+    def __exit__(self, *_: object) -> None:
+        self.run('pg_ctl', 'stop', '-m', 'immediate')
+        shutil.rmtree(self.folder)
+
+    def run(self, program: str, *arguments: str) -> None:
+        programs = subprocess.check_output(['pg_config', '--bindir'], text=True).strip()
+        as_owner = ['runuser', '-u', 'nobody', '--'] if os.geteuid() == 0 else []
+        subprocess.run([*as_owner, f'{programs}/{program}', '-D', 'data', *arguments], cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
+
+    def query(self, sql: str) -> float:
+        return float(subprocess.check_output(['psql', self.url, '-qXAtc', sql], text=True))
 
 
-def query(sql):
-    return int(subprocess.check_output(['psql', '-qXAtc', sql], text=True))
-
-
-def sql():
-    with Cluster('cluster', flags.port, settings=['keepFeedSeconds=600']) as cluster:
+def sql() -> bool:
+    """The copy's lag is the age of the snapshot that it holds. The leader dies in the second run."""
+    with Postgres(flags.port - 1) as database, Cluster('cluster', flags.port, settings=['keepFeedSeconds=600']) as cluster:
         cluster.up()
-        bench = cluster.bench(2, '--fault', f'kill:leader@{flags.seconds // 2}')
-        await_line(bench, 'Warming up')
-        began = time.monotonic()
-        mark = baton('export', '--log', cluster.log, '-o', scratch / 'export')
-        print(f'Exported at mark {mark} in {time.monotonic() - began:.1f} s.')
-        feed = spawn('feed', '--dir', cluster.folder, '--after', mark, '--only', 'change', stdout=subprocess.PIPE)
-        follower = threading.Thread(target=load_and_follow, args=(scratch / 'export', mark, feed))
-        follower.start()
+        baton('sync', '--log', cluster.log, '--to', database.url, '--once')
+        sync = spawn('sync', '--log', cluster.log, '--to', database.url)
+        lags: list[tuple[float, float]] = []
+
+        def watch() -> None:
+            while sync.poll() is None:
+                lags.append((time.time(), database.query('SELECT extract(epoch FROM now() - time) FROM baton.sync_position')))
+                time.sleep(0.2)
+
+        watcher = threading.Thread(target=watch)
+        watcher.start()
         try:
-            result = finish(bench)
-            if 1000 * (time.time() - time.monotonic() + began) > result['runs'][-1]['startEpochMillis']:
-                sys.exit('The export began too late for the feed to cross a failover.')
-            last = cluster.call(request('Audit', 'balances', []))['reply']['position']
-            while follower.is_alive() and query('SELECT through FROM baton.mark') < last:
-                time.sleep(0.5)
+            result = finish(cluster.bench(2, '--bulk', 100, '--fault', f'none,kill:leader@{flags.seconds // 2}'))
+            cpu = sum(map(int, pathlib.Path(f'/proc/{sync.pid}/stat').read_text().split()[13:15])) / os.sysconf('SC_CLK_TCK')
         finally:
-            feed.terminate()
-            follower.join()
-        totals = {name: (result['books'][name]['found'], query(text)) for name, text in TOTALS.items()}
+            sync.terminate()
+            watcher.join()
+        baton('sync', '--log', cluster.log, '--to', database.url, '--once')
+        for run in result['runs']:
+            start = run['startEpochMillis'] / 1000
+            own = [lag for at, lag in lags if start <= at < start + flags.seconds]
+            print(f'The lag was {own[0]:.1f} s at first, {statistics.median(own):.1f} in the median, {max(own):.1f} at most, {own[-1]:.1f} at last.')
+        print(f'The sync took {cpu:.0f} s of CPU.')
+        totals = {name: (result['books'][name]['found'], int(database.query(text))) for name, text in TOTALS.items()}
         for name, (audited, summed) in totals.items():
             print(f'{name:30} audit {audited:>16,}   SQL {summed:>16,}')
         return all(audited == summed for audited, summed in totals.values())

@@ -45,6 +45,11 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <version>42.7.13</version>
+    </dependency>
     <!-- It uses the JDK's HTTP client, since its own would bring another version of Netty. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>

@@ -11,6 +11,7 @@ import baton.cli.data.HistoryCommand;
 import baton.cli.data.InitCommand;
 import baton.cli.data.ReplayCommand;
 import baton.cli.data.RestoreCommand;
+import baton.cli.data.SyncCommand;
 import baton.cli.project.NewCommand;
 import baton.cli.remote.AnswerCommand;
 import baton.cli.remote.CallCommand;
@@ -71,6 +72,7 @@ public final class Main {
     HistoryCommand.class,
     ReplayCommand.class,
     ExportCommand.class,
+    SyncCommand.class,
     BackupCommand.class,
     RestoreCommand.class,
     PurgeCommand.class,

@@ -26,6 +26,11 @@ public record Mark(long position, String history) {
         : Optional.of(BEGINNING).filter(beginning -> beginning.toString().equals(text));
   }
 
+  /** Whether both are of one cluster, though perhaps of different histories. */
+  public boolean isOfClusterOf(Mark other) {
+    return history.replaceFirst("_.*", "").equals(other.history.replaceFirst("_.*", ""));
+  }
+
   @Override
   public String toString() {
     return history.isEmpty() ? Long.toString(position) : position + "-" + history;

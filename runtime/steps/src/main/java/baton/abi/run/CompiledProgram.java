@@ -228,6 +228,16 @@ public final class CompiledProgram implements Program {
   }
 
   @Override
+  public List<Class<?>> classes() {
+    return index.classes().stream().<Class<?>>map(name -> load(name, false)).toList();
+  }
+
+  @Override
+  public Class<?> classOf(EntityType type) {
+    return load(index.entities().get(type.number()), false);
+  }
+
+  @Override
   public Runner newRunner(Host host) {
     return new StepRunner(this, host);
   }

@@ -124,6 +124,14 @@ public final class StateJson {
     return escapeLoneSurrogates(text.toString());
   }
 
+  /** The fields of an entity or a record that {@link Length#WHOLE} shows, by their members. */
+  public static Map<String, Field> exportedFieldsOf(Class<?> type) {
+    Map<String, Field> fields = StoredClasses.fieldsOf(type);
+    fields.keySet().removeIf(name -> HiddenMembers.isField(name) || HiddenMembers.isLockId(name));
+    fields.values().removeIf(field -> Modifier.isTransient(field.getModifiers()));
+    return fields;
+  }
+
   /** UTF-8 has no form for them. */
   private static String escapeLoneSurrogates(String json) {
     if (json.chars().noneMatch(c -> Character.isSurrogate((char) c))) {

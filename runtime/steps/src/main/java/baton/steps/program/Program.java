@@ -31,6 +31,16 @@ public interface Program {
     return entityTypes().stream().filter(type -> !HiddenIndex.isNode(type.name())).toList();
   }
 
+  /** The application's classes, initialised. A program written by hand for a test has none. */
+  default List<Class<?>> classes() {
+    return List.of();
+  }
+
+  /** The class of one of the {@link #entityTypes} of a compiled application. */
+  default Class<?> classOf(EntityType type) {
+    throw new UnsupportedOperationException("this program has no classes");
+  }
+
   Runner newRunner(Host host);
 
   /** Whether the reply to an abort has a stack trace, as under {@code baton dev}. */

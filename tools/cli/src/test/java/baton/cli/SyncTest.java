@@ -1,0 +1,404 @@
+package baton.cli;
+
+import static baton.cli.DevProcess.request;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code baton sync}, into a real PostgreSQL. */
+@Tag("processes")
+@Timeout(600)
+class SyncTest {
+  private static final String[] QUICK = {"--set", "snapshotMillis=50"};
+
+  /** {@code «old¦new»} is an edit. */
+  private static final String SHOP =
+      """
+      import baton.*;
+      import java.util.*;
+      public class Shop {
+        record Entry(long cents, String note) {}
+        static final Index<Entry> LEDGER = Index.named("ledger");
+        public static class Purse extends Entity implements Deletable {
+          «long cents;¦@Renamed("cents") long balance; boolean isRich;»
+          Purse(String key) { super(key); }
+          «¦@Migration(2) private void grade() { isRich = balance > 100; }»
+          long add(long more) { return «cents¦balance» += more; }
+          @Workflow public void close() { delete(); }
+        }
+        public static class Note extends Entity {
+          record Text(String «words¦body») { «¦@Migration(2) Text(String words, Migration m) { this(words + "!"); }» }
+          final Text text;
+          Note(String key) { super(key); text = new Text(key); }
+        }
+        public static class Quiet extends Entity { Quiet(String key) { super(key); } }
+        static Purse of(String key) { return Entity.find(Purse.class, key).orElseGet(() -> new Purse(key)); }
+        @Workflow public static long pay(String from, long cents) {
+          of(from).add(-cents);
+          LEDGER.of(from).put(Request.id(), new Entry(cents, "paid"));
+          return of("shop").add(cents);
+        }
+        @Workflow public static void note(String key) { new Note(key); new Quiet(key); }
+        @Workflow public static void fill(String group, int from, int count) {
+          for (int i = from; i < from + count; i++) LEDGER.of(group).put(i, new Entry(i, "filled"));
+        }
+        @Workflow public static void take(String group, int count) { LEDGER.of(group).all().take(count); }
+      }
+      """;
+
+  private static final String ODD =
+      """
+      import baton.*;
+      import java.math.*;
+      import java.time.*;
+      import java.util.*;
+      public class Odd extends Entity implements Timed {
+        enum Size { S, L }
+        record Part(Instant at, Size size, BigDecimal price) {}
+        static final Index<Part> PARTS = Index.named("par'ts\\"; --\\\\");
+        static final Index<Long> COUNTS = Index.named("entries");
+        String key, xmin;
+        Map<String, String> notes;
+        Optional<Long> some = Optional.of(7L);
+        Instant never = Instant.MAX, then = Instant.parse("2031-05-06T09:30:00Z");
+        LocalDate first = LocalDate.MIN;
+        BigDecimal huge = new BigDecimal("1e999999"), price = new BigDecimal("1.50");
+        List<BigDecimal> prices = List.of(huge, price);
+        double ratio = Double.NaN;
+        Size size = Size.L;
+        Odd self = this;
+        UUID id = new UUID(1, 2);
+        transient String secret = "hidden";
+        int aVeryLongNameOfAFieldThatPostgresWouldCutAfterSixtyThreeBytesOrSo1 = 1;
+        int aVeryLongNameOfAFieldThatPostgresWouldCutAfterSixtyThreeBytesOrSo2 = 2;
+        Odd(String text) {
+          super(text);
+          xmin = text;
+          notes = Map.of(text, text);
+          wakeAt(Instant.parse("2131-01-01T00:00:00Z"));
+          PARTS.of(text).put(List.of(text, 1), new Part(never, size, price));
+          COUNTS.put(text, 5L);
+        }
+        public void wake() {}
+        @Workflow public static void add(int[] characters) {
+          StringBuilder text = new StringBuilder();
+          for (int each : characters) text.append((char) each);
+          new Odd(text.toString());
+        }
+      }
+      """;
+
+  private static PostgresServer postgres;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  private Path data;
+  private int requestCount;
+  private Process following;
+
+  @BeforeAll
+  static void startPostgres() throws Exception {
+    postgres = new PostgresServer();
+  }
+
+  @AfterAll
+  static void stopPostgres() throws Exception {
+    if (postgres != null) {
+      postgres.close();
+    }
+  }
+
+  @BeforeEach
+  void clear() throws Exception {
+    data = folder.resolve("data");
+    postgres.query("DROP SCHEMA IF EXISTS baton CASCADE");
+  }
+
+  @AfterEach
+  void killSync() {
+    if (following != null) {
+      following.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
+  void anyTextAndAnyValueArrive() throws Exception {
+    StringBuilder wide = new StringBuilder();
+    IntStream.range(0, 1_000).forEach(i -> wide.append((char) (0x4e00 + i * 7919 % 20_000)));
+    String quotes = "'); DROP TABLE x; \\N\t\n\r\\.\"😀";
+    List<String> texts =
+        List.of("ann", "Bob \ud83d", "Cy\0", "Cy\ufffd0000", quotes, wide + "a", wide + "b");
+    try (DevProcess dev = new DevProcess(application("Odd", ODD), data, QUICK)) {
+      for (String text : texts) {
+        commit(dev, "Odd", "add", text.chars().toArray());
+      }
+      syncOnce();
+    }
+
+    List<String> shown =
+        List.of(
+            "ann",
+            "Bob \ufffdD83D",
+            "Cy\ufffd0000",
+            "Cy\ufffdFFFD0000",
+            quotes,
+            wide + "a",
+            wide + "b");
+    assertThat(postgres.query("SELECT xmin_ FROM baton.\"Odd\" WHERE notes ->> xmin_ = xmin_"))
+        .containsExactlyInAnyOrderElementsOf(shown);
+    assertThat(postgres.query("SELECT key FROM baton.\"Odd\" WHERE length(xmin_) < 100"))
+        .containsExactlyInAnyOrderElementsOf(shown.subList(0, 5));
+    assertThat(postgres.query("SELECT * FROM baton.\"Odd\" WHERE key = 'ann'"))
+        .containsExactly(
+            "ann|1|2|-infinity|NaN|00000000-0000-0001-0000-000000000002|null|infinity|{\"ann\": \"ann\"}|1.50"
+                + "|[\"1E+999999\", 1.50]|NaN|Odd/ann|L|7|2031-05-06 09:30:00+00|ann|2131-01-01 00:00:00+00|null");
+    assertThat(postgres.query("SELECT pg_typeof(\"some\"), pg_typeof(\"then\") FROM baton.\"Odd\""))
+        .containsOnly("bigint|timestamp with time zone");
+    assertThat(postgres.query("SELECT * FROM baton.\"index_par'ts\"\"; --\\\""))
+        .hasSameSizeAs(texts)
+        .contains("Cy\ufffd0000|Cy\ufffd0000, 1|infinity|1.50|L");
+    assertThat(postgres.query("SELECT sum(value) FROM baton.index_entries_")).containsExactly("35");
+  }
+
+  @Test
+  void itFollowsDeletionsIndexesAndDeploysAndKeepsWhatUsersHaveAdded() throws Exception {
+    try (DevProcess dev = new DevProcess(shop("$1"), data, QUICK)) {
+      commit(dev, "Shop", "pay", "ann", 150);
+      commit(dev, "Shop", "pay", "bob", 5);
+      commit(dev, "Shop", "note", "hi");
+      startSync(data);
+      await(commit(dev, "Shop", "fill", "big", 0, 1_000));
+      postgres.query("CREATE VIEW baton.mine AS SELECT key FROM baton.\"Purse\"");
+      for (int from = 1_000; from < 20_000; from += 1_000) {
+        commit(dev, "Shop", "fill", "big", from, 1_000);
+      }
+      commit(dev, "Shop", "take", "big", 1_000);
+      commit(dev, "Shop", "take", "bob", 1);
+      await(commit(dev, "Purse/bob", "close"));
+
+      assertThat(postgres.query("SELECT * FROM baton.\"Purse\" ORDER BY key"))
+          .containsExactly("ann|-150", "shop|155");
+      assertThat(
+              postgres.query(
+                  "SELECT \"group\", count(*), sum(cents) FROM baton.index_ledger GROUP BY 1 ORDER BY 1"))
+          .containsExactly("ann|1|150", "big|19000|" + IntStream.range(1_000, 20_000).sum());
+      assertThat(postgres.query("SELECT key FROM baton.index_nodes WHERE \"group\" = 'bob'"))
+          .isEmpty();
+    }
+
+    try (DevProcess dev = new DevProcess(shop("$2"), data, QUICK)) {
+      await(commit(dev, "Shop", "pay", "cy", 1));
+      assertThat(postgres.query("SELECT key, balance, \"isRich\" FROM baton.\"Purse\" ORDER BY 1"))
+          .containsExactly("ann|-150|f", "cy|-1|f", "shop|156|t");
+      assertThat(postgres.query("SELECT * FROM baton.\"Note\""))
+          .containsExactly("hi|{\"body\": \"hi!\"}");
+      assertThat(postgres.query("SELECT * FROM baton.mine")).hasSize(3);
+      Await.until(() -> syncOutput().contains("Loaded Note, Purse anew"));
+    }
+  }
+
+  @Test
+  void aCopyThatTheLogHasLeftBehindIsLoadedAnew() throws Exception {
+    int port = FreePorts.run(1);
+    try (DevProcess dev = new DevProcess(port, shop("$1"), data, QUICK)) {
+      commit(dev, "Shop", "pay", "ann", 3);
+      syncOnce();
+      commit(dev, "Purse/ann", "close");
+      commit(dev, "Shop", "take", "ann", 1);
+      commit(dev, "Shop", "fill", "big", 0, 1_000);
+      assertThat(Commands.run("purge", "--url", "http://127.0.0.1:" + port).status()).isZero();
+
+      assertThat(syncOnce()).contains("anew");
+      assertThat(postgres.query("SELECT * FROM baton.\"Purse\"")).containsExactly("shop|3");
+      assertThat(postgres.query("SELECT \"group\", count(*) FROM baton.index_ledger GROUP BY 1"))
+          .containsExactly("big|1000");
+      assertThat(syncOnce()).isEmpty();
+    }
+  }
+
+  @Test
+  void mistakesAreRefusedAndShowNoPassword() throws Exception {
+    for (String url :
+        List.of(
+            "postgresql://ann:hunter2@127.0.0.1/shop",
+            "postgresql://127.0.0.1/shop?sslmode=require&password=hunter2",
+            "mysql://127.0.0.1/hunter2",
+            "hunter2 is no URL")) {
+      Commands.Outcome outcome = Commands.run("sync", "--log", data, "--to", url);
+      assertThat(outcome.status()).isNotZero();
+      assertThat(outcome.errors()).contains("--to").doesNotContain("hunter2");
+    }
+
+    try (DevProcess dev = new DevProcess(shop("$1"), data, QUICK)) {
+      commit(dev, "Shop", "pay", "ann", 3);
+      postgres.query("CREATE SCHEMA baton; CREATE TABLE baton.\"Purse\" AS SELECT 'mine' AS key");
+      assertThat(runOnce().errors()).contains("already exists");
+      assertThat(postgres.query("SELECT * FROM baton.\"Purse\"")).containsExactly("mine");
+      postgres.query("DROP TABLE baton.\"Purse\"");
+      syncOnce();
+    }
+    data = folder.resolve("other");
+    try (DevProcess dev = new DevProcess(shop("$1"), data, QUICK)) {
+      commit(dev, "Shop", "pay", "bob", 4);
+      assertThat(runOnce().errors()).contains("another cluster");
+      assertThat(postgres.query("SELECT key FROM baton.\"Purse\"")).contains("ann");
+
+      postgres.query("CREATE ROLE clerk SUPERUSER LOGIN PASSWORD 'hunter2'");
+      ProcessBuilder builder =
+          Commands.builder(
+              System.getProperty("java.class.path"),
+              folder.resolve("sync.txt"),
+              List.of(),
+              List.of("sync", "--log", data, "--to", postgres.urlFor("clerk"), "--replace"));
+      builder.environment().put("PGPASSWORD", "hunter2");
+      following = builder.start();
+      Await.until(() -> syncOutput().contains("anew"));
+      assertThat(postgres.query("SELECT key FROM baton.\"Purse\"")).containsOnly("bob", "shop");
+      syncOnce();
+      commit(dev, "Shop", "pay", "bob", 4);
+      assertThat(following.waitFor()).isOne();
+      assertThat(syncOutput()).contains("has taken over").doesNotContain("hunter2");
+    }
+  }
+
+  @Test
+  void kestrelsRevenueReportCountsSalesAndRefunds() throws Exception {
+    Path kestrel = Path.of(System.getProperty("baton.home"), "examples/kestrel/src/main");
+    try (DevProcess dev = new DevProcess(kestrel.resolve("java"), data, QUICK)) {
+      commit(dev, "Setup", "buyer", "ann", List.of(1_000_000, 0), 100);
+      for (String event : List.of("gig", "opera")) {
+        commit(dev, "Setup", "event", event, 1);
+        commit(dev, "Setup", "sections", event, 0, 1);
+      }
+      commit(dev, "Checkout", "checkout", "ann", 0, "gig", 2);
+      commit(dev, "Checkout", "checkout", "ann", 0, "gig", 3);
+      commit(dev, "Checkout", "checkout", "ann", 1, "gig", 4); // It is declined.
+      commit(dev, "Checkout", "checkout", "ann", 0, "opera", 4);
+      commit(dev, "Checkout", "checkout", "ann", 0, "opera", 1);
+      commit(dev, "Order/r" + (requestCount - 1), "cancel");
+      syncOnce();
+    }
+    assertThat(postgres.query(Files.readString(kestrel.resolve("sql/revenue.sql"))))
+        .containsExactly("gig|2|5|70000|0", "opera|1|4|56000|14000");
+  }
+
+  /** Whenever it is read, the copy must be the serial state at the position that it names. */
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void theCopyIsAlwaysAtOnePositionThroughKillsOfTheSyncTheDatabaseAndAWorker() throws Exception {
+    List<JsonNode> replies = new ArrayList<>();
+    List<String> seen = new ArrayList<>();
+    try (ClusterProcesses nodes = new ClusterProcesses(shop("$1"), folder.resolve("cluster"))) {
+      nodes.up("--", QUICK[0], QUICK[1]);
+      startSync(nodes.log());
+      await(commit(nodes, "Shop", "pay", "p0", 0));
+      for (int round = 1; round <= 60; round++) {
+        List<JsonNode> post = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+          post.add(request("r" + requestCount++, "Shop", "pay", "p" + requestCount % 170, 1));
+        }
+        nodes.call(post).forEach(replies::add);
+        if (round == 25) {
+          postgres.stop();
+          postgres.start();
+        } else if (round == 35) {
+          nodes.kill("worker-1");
+        } else if (round % 20 == 10) {
+          killSync();
+          startSync(nodes.log());
+        } else if (round % 5 == 4) {
+          await(replies.getLast().path("position").asLong());
+        }
+        seen.addAll(
+            postgres.query(
+                """
+                SELECT position, (SELECT cents FROM baton."Purse" WHERE key = 'shop'),
+                    (SELECT -sum(cents) FROM baton."Purse" WHERE key <> 'shop'),
+                    (SELECT sum(cents) FROM baton.index_ledger) FROM baton.sync_position
+                """));
+      }
+    }
+
+    replies.sort(Comparator.comparingLong(reply -> reply.path("position").asLong()));
+    TreeMap<Long, Long> takings = new TreeMap<>();
+    takings.put(-1L, 0L);
+    replies.forEach(
+        reply -> takings.put(reply.path("position").asLong(), reply.path("result").asLong()));
+    for (String line : seen) {
+      long position = Long.parseLong(line.substring(0, line.indexOf('|')));
+      long cents = takings.floorEntry(position).getValue();
+      assertThat(line).isEqualTo("%d|%d|%2$d|%2$d".formatted(position, cents));
+    }
+    assertThat(seen.stream().distinct()).hasSizeGreaterThan(10);
+  }
+
+  private Path shop(String edit) throws Exception {
+    return application("Shop", SHOP.replaceAll("«([^¦]*)¦([^»]*)»", edit));
+  }
+
+  private Path application(String name, String source) throws Exception {
+    Path sources = Files.createDirectories(folder.resolve("app"));
+    Files.writeString(sources.resolve(name + ".java"), source);
+    return sources;
+  }
+
+  /** Returns its position. */
+  private long commit(WorkerEndpoint worker, String target, String method, Object... arguments)
+      throws Exception {
+    JsonNode reply =
+        worker.call(List.of(request("r" + requestCount++, target, method, arguments))).get(0);
+    assertThat(reply.path("status").asText()).as("%s", reply).isEqualTo("committed");
+    return reply.path("position").asLong();
+  }
+
+  private Commands.Outcome runOnce() {
+    return Commands.run("sync", "--log", data, "--to", postgres.urlFor("admin"), "--once");
+  }
+
+  /** Returns its notes. */
+  private String syncOnce() {
+    Commands.Outcome outcome = runOnce();
+    assertThat(outcome.status()).as("%s", outcome.errors()).isZero();
+    return outcome.errors();
+  }
+
+  private void startSync(Object log) throws Exception {
+    following =
+        Commands.start(
+            folder.resolve("sync.txt"),
+            List.of("sync", "--log", log, "--to", postgres.urlFor("admin")));
+  }
+
+  private String syncOutput() throws Exception {
+    return Files.readString(folder.resolve("sync.txt"));
+  }
+
+  private void await(long position) throws Exception {
+    Await.until(
+        () -> {
+          assertThat(following.isAlive()).as("%s", syncOutput()).isTrue();
+          return postgres.query("SELECT to_regclass('baton.sync_position') IS NULL").contains("f")
+              && postgres
+                  .query("SELECT position >= %d FROM baton.sync_position".formatted(position))
+                  .contains("t");
+        });
+  }
+}
