@@ -21,6 +21,7 @@ class FaultCampaignTest {
       base_committed claim_lost cut_off_from_log deploys_confirmed deploys_refused deposed
       faults_around_manifests faults_during_a_change faults_during_hosted_runs faults_during_replay
       faults_during_snapshots harmless_seeds probed_leader leaves_finished link_broken
+      messages_sent_again
       appends_of_deposed_leaders appends_repeated log_damaged_reads log_late_appends log_reads_of_trimmed
       log_trims_of_deltas log_trims_of_input positions_replayed restored_from_base
       restored_from_deltas stopped_by_full_disk submissions_handed_back submissions_refused

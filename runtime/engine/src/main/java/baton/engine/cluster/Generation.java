@@ -254,6 +254,7 @@ final class Generation implements MemberChannel {
         }
       }
       case PeerMessage.Received blobRef -> links.confirmed(blobRef);
+      case PeerMessage.Missing missing -> links.missed(missing);
       case PeerMessage.NotAMember(_, int worker) when worker == BroadcastTree.LEADER ->
           failover.suspect(worker, LifecycleEvent.LEADER_MOVED_ON);
       case PeerMessage.NotAMember(_, int worker)

@@ -101,6 +101,13 @@ abstract class ClusterFixture {
     return memberNames().stream().filter(name -> !restingNames().contains(name)).toList();
   }
 
+  /** Over the processes that are running. */
+  long total(String counter) {
+    return cluster.processes().stream()
+        .mapToLong(process -> process.worker.status().counters().getOrDefault(counter, 0L))
+        .sum();
+  }
+
   long count(LifecycleEvent notice) {
     return notices.stream().filter(notice::equals).count();
   }

@@ -28,10 +28,4 @@ class FullManifestsTest extends ClusterFixture {
     assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 10 * SECOND)).isTrue();
     assertThat(total("positions_replayed")).isPositive();
   }
-
-  private long total(String counter) {
-    return cluster.processes().stream()
-        .mapToLong(process -> process.worker.status().counters().getOrDefault(counter, 0L))
-        .sum();
-  }
 }

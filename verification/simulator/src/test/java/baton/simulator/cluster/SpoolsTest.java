@@ -109,10 +109,4 @@ class SpoolsTest extends ClusterFixture {
   private ControlLogState logState() {
     return ControlLogState.read(cluster.log.connect(() -> false, () -> {}));
   }
-
-  private long total(String counter) {
-    return cluster.processes().stream()
-        .mapToLong(process -> process.worker.status().counters().getOrDefault(counter, 0L))
-        .sum();
-  }
 }

@@ -38,8 +38,8 @@ import java.util.Set;
 /**
  * One member's part in giving requests their positions, running them and committing them. It takes
  * that member from the replay to serving, and hands each packet to the part that it is for. It
- * handles no failures: when a message or a worker is lost, the next generation gets a new one,
- * which replays the committed requests from the last snapshot.
+ * handles no failures: when a link or a worker is lost, the next generation gets a new one, which
+ * replays the committed requests from the last snapshot.
  *
  * <p>Only the worker's thread may call it. It says what the caller must do through {@link Ready}.
  */

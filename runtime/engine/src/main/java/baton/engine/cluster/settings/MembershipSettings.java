@@ -16,7 +16,7 @@ import baton.steps.Range;
  * @param busyPerSecond a cluster is busy from this many submissions a second.
  * @param relayMillis once a ping has waited this long, a way through a third worker is tried.
  * @param maxUnconfirmedBytes a worker keeps its messages until they are acknowledged, so that it
- *     can send them again through a third worker, but no more than this.
+ *     can send them again, but no more than this.
  */
 public record MembershipSettings(
     @Range(min = 1, max = 4_096) int expectedWorkers,

@@ -14,6 +14,15 @@ final class LinkState {
   long sent;
   long confirmed;
   long received;
+
+  /** How many of those sent are known to have arrived, directly or through a relay. */
+  long arrived;
+
+  /** Since when the message after the last received has been known to be lost. */
+  long missingSince = NEVER;
+
+  long nextAskAt;
+
   long sentAtLastPing;
   long nextFullSizePingAt;
   long unansweredSince = NEVER;
@@ -23,7 +32,7 @@ final class LinkState {
   long roundTripsMillis;
   int roundTrips;
 
-  /** The last peer messages that were sent, as far back as may still be needed for a relay. */
+  /** The last peer messages that were sent, as far back as they may have to be sent again. */
   final ArrayDeque<byte[]> kept = new ArrayDeque<>();
 
   /** The workers that both ends are connected to anyway. Null until the first probe. */

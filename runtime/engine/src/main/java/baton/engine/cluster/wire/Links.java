@@ -4,6 +4,7 @@ import static baton.engine.cluster.settings.Settings.TICK_MILLIS;
 import static baton.engine.cluster.support.WorkerClock.NEVER;
 
 import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Platform;
@@ -22,9 +23,9 @@ import java.util.function.LongSupplier;
 
 /**
  * Numbers the messages between this worker and the others of its generation, and detects failures
- * by pings. Messages are not retransmitted: a gap in the numbers is reported and ends the
- * generation, unless a relay has delivered the missing one. A ping needs an answer, so a connection
- * that is broken in either direction is noticed at both ends.
+ * by pings. A receiver drops all that follows a gap in the numbers, and asks for it again. The gap
+ * ends the generation only if it stays open, or the sender no longer has the messages. A ping needs
+ * an answer, so a connection that is broken in either direction is noticed at both ends.
  *
  * <p>A path may drop only large packets, as one with a wrong MTU does. So a link gets a ping of
  * full size now and then, and as soon as it is in doubt. On such a path that holds up all later
@@ -194,6 +195,20 @@ public final class Links {
     relayRouting.arrived(link, link.confirmed);
   }
 
+  public void missed(PeerMessage.Missing missing) {
+    LinkState link = link(missing.from());
+    if (missing.count() < link.arrived) {
+      return; // The ask is out of date.
+    }
+    relayRouting.arrived(link, missing.count());
+    if (link.kept.size() < link.sent - missing.count()) {
+      trouble.lost(link.worker, "a message to " + roster.member(link.worker).name() + " was lost");
+    } else {
+      telemetry.count("messages_sent_again", link.kept.size());
+      link.kept.forEach(bytes -> platform.send(roster.member(link.worker).address(), bytes));
+    }
+  }
+
   public void answered(Pong pong) {
     LinkState link = link(pong.ping().to());
     if (pong.incarnation() != roster.member(link.worker).incarnation()) {
@@ -228,6 +243,7 @@ public final class Links {
         ping(link); // Perhaps everyone is waiting for this link.
       }
       relayRouting.probeIfOverdue(link);
+      askForMissing(link);
     }
     if (comparison.isDue(settings.slownessMillis())) {
       findSlow();
@@ -292,6 +308,7 @@ public final class Links {
       return false;
     }
     link.received++;
+    link.missingSince = NEVER;
     lastMessageAt = clock.now();
     telemetry.took(
         DelayKind.NETWORK,
@@ -353,10 +370,27 @@ public final class Links {
             Ping.paddingIf(isFullSize)));
   }
 
-  private void expect(LinkState link, long number) {
-    if (number > link.received) {
+  /** That many messages have been sent on the link, before the one that says so. */
+  private void expect(LinkState link, long count) {
+    if (count > link.received) {
+      link.missingSince = Math.min(link.missingSince, clock.now());
+      askForMissing(link);
+    }
+  }
+
+  /** The ask, or what is sent again, may be lost too. Before version 17 nobody understands it. */
+  private void askForMissing(LinkState link) {
+    if (link.missingSince == NEVER) {
+      return;
+    } else if (roster.version() < ClusterVersion.V0_4_0
+        || clock.now() - link.missingSince >= timeouts.silenceMillis() / 2) {
       trouble.lost(
           link.worker, "a message from " + roster.member(link.worker).name() + " was lost");
+    } else if (clock.now() >= link.nextAskAt) {
+      link.nextAskAt = clock.now() + timeouts.heartbeatMillis();
+      peerSender.send(
+          roster.member(link.worker),
+          new PeerMessage.Missing(roster.generation(), self, link.received));
     }
   }
 

@@ -8,6 +8,7 @@ import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.storage.FillMessage;
 import baton.engine.cluster.support.ClusterClock;
@@ -109,6 +110,11 @@ public sealed interface PeerMessage {
   @Tag(4)
   record Received(
       @Tag(1) long generation, @Tag(2) int from, @Tag(3) long count, @Tag(4) boolean mayPause)
+      implements InGeneration {}
+
+  /** Asks for all that followed that many messages, since the next one has been lost. */
+  @Tag(value = 28, since = ClusterVersion.V0_4_0)
+  record Missing(@Tag(1) long generation, @Tag(2) int from, @Tag(3) long count)
       implements InGeneration {}
 
   /**

@@ -64,6 +64,7 @@ final class RelayRouting {
 
   /** That many messages have arrived, one way or the other. */
   void arrived(LinkState link, long count) {
+    link.arrived = Math.max(link.arrived, count);
     keepLast(link, link.sent - count);
   }
 
