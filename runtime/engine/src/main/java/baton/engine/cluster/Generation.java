@@ -164,7 +164,7 @@ final class Generation implements MemberChannel {
     failover.watch(links, tree);
     monitor.report();
     memberRole.quarantine().start();
-    memberRole.progressed();
+    memberRole.restore();
   }
 
   void lead(InitialState initialState) {
@@ -483,7 +483,8 @@ final class Generation implements MemberChannel {
   }
 
   static HeldDelta heldFormOf(PeerMessage.StandbyDelta copy) {
-    return new HeldDelta(copy.generation(), copy.number(), copy.partitions(), copy.chunks());
+    return new HeldDelta(
+        copy.generation(), copy.number(), copy.partitions(), copy.chunks(), copy.storedKinds());
   }
 
   private void asLeader(Consumer<LeaderRole> action) {

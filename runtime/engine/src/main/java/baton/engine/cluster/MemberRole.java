@@ -2,6 +2,7 @@ package baton.engine.cluster;
 
 import baton.engine.cluster.code.ProgramCache;
 import baton.engine.cluster.control.DeployedCode;
+import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.layout.BroadcastTree;
@@ -17,8 +18,10 @@ import baton.engine.cluster.scheduling.Ready;
 import baton.engine.cluster.serving.Scheduler;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.snapshot.BaseWriter;
+import baton.engine.cluster.snapshot.CutReader;
 import baton.engine.cluster.snapshot.DeltaWriter;
 import baton.engine.cluster.snapshot.ReportAggregator;
+import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.LeaderClock;
 import baton.engine.cluster.support.Telemetry;
@@ -27,6 +30,7 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
 import baton.engine.waits.PauseStage;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -44,6 +48,7 @@ final class MemberRole {
   private final Settings settings;
   private final WorkerClock clock;
   private final Telemetry telemetry;
+  private final Jobs jobs;
   private final MemberChannel channel;
   private final Scheduler scheduler;
   private final Snapshot firstSnapshot;
@@ -61,6 +66,11 @@ final class MemberRole {
   private long codeAwaitedSince;
   private Optional<PendingDispatcher> dispatcher = Optional.empty();
   private Snapshot latestSnapshot;
+
+  /** Those that other workers may have encoded in the changes that this one has taken over. */
+  private KindSet takenKinds = KindSet.EMPTY;
+
+  private boolean isReadingCut;
   private boolean going;
   private boolean serving;
   private long servingSince;
@@ -72,6 +82,7 @@ final class MemberRole {
       Scheduler scheduler,
       Snapshot snapshot) {
     this.services = services;
+    this.jobs = jobs;
     this.channel = channel;
     this.scheduler = scheduler;
     settings = services.settings().current();
@@ -88,9 +99,7 @@ final class MemberRole {
             call -> code.program().workflowOf(call));
     leaderClock = new LeaderClock(clock);
     effectPermits = new EffectPermits(clock, channel, settings.membership().silenceMillis());
-    reports =
-        new ReportAggregator(
-            settings.membership(), clock, channel, () -> code.program().storedKinds());
+    reports = new ReportAggregator(settings.membership(), clock, channel, this::storedKinds);
     deltaWriter =
         new DeltaWriter(
             Timeouts.snapshotPeriodMillis(settings, channel.roster().size()),
@@ -217,6 +226,37 @@ final class MemberRole {
     scheduler.submit();
   }
 
+  /** Call it once the store knows what this member owns. */
+  void restore() {
+    BitSet owned = channel.roster().assignments().get(channel.self()).owned();
+    scheduler
+        .lastCut()
+        .filter(cut -> cut.fits(firstSnapshot, channel.roster()))
+        .flatMap(cut -> services.localStore().deltasOfCut(cut.generation(), cut.number(), owned))
+        .ifPresent(deltas -> offerCut(deltas, owned));
+    progressed();
+  }
+
+  private void offerCut(List<HeldDelta> deltas, BitSet owned) {
+    isReadingCut = true;
+    long maxBytes = settings.snapshots().maxUncutBytes();
+    jobs.insist(
+        _ -> CutReader.read(deltas, owned, services.ports().disk(), maxBytes),
+        read -> {
+          read.ifPresent(
+              changes -> {
+                takenKinds = changes.storedKinds();
+                scheduler.offerLastCut(changes.overlay());
+              });
+          isReadingCut = false;
+          progressed();
+        });
+  }
+
+  private KindSet storedKinds() {
+    return takenKinds.union(KindSet.of(code.program().storedKinds()));
+  }
+
   /** Called when the disk has applied more of a snapshot, or a program has been loaded. */
   void progressed() {
     if (code == null) {
@@ -262,7 +302,7 @@ final class MemberRole {
     Optional<ProgramCache.Loaded> loaded = services.programCache().get(roster.code());
     long watermark =
         services.localStore().lowestWatermark(roster.assignments().get(channel.self()).owned());
-    if (loaded.isPresent() && watermark >= firstSnapshot.number()) {
+    if (loaded.isPresent() && !isReadingCut && watermark >= firstSnapshot.number()) {
       services.localStore().checkNotBeyond(firstSnapshot);
       services.localStore().heardOf(roster.code());
       code = loaded.get();
@@ -289,7 +329,7 @@ final class MemberRole {
   }
 
   void cut(Ready.Cut cut) {
-    deltaWriter.cut(cut.number(), cut.changes());
+    deltaWriter.cut(cut.number(), cut.changes(), storedKinds());
   }
 
   void serve(Ready.Serving start) {

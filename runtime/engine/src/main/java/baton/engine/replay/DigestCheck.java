@@ -1,8 +1,8 @@
 package baton.engine.replay;
 
 import baton.engine.cluster.control.LoggedBatch;
-import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.scheduling.CutPoint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  */
 public final class DigestCheck {
   private final List<LoggedBatch> batches;
-  private final long snapshotPosition;
+  private final long startPosition;
   private final ReplayEnvironment environment;
   private final Predicate<LoggedBatch> isTakenAsLogged;
 
@@ -27,16 +27,16 @@ public final class DigestCheck {
   private long cutPosition;
 
   public DigestCheck(
-      Snapshot snapshot,
+      CutPoint start,
       List<LoggedBatch> batches,
       ReplayEnvironment environment,
       Predicate<LoggedBatch> isTakenAsLogged) {
     this.isTakenAsLogged = isTakenAsLogged;
     this.environment = environment;
     this.batches = batches;
-    snapshotPosition = snapshot.position();
-    cutPosition = snapshotPosition;
-    digest = snapshot.digest();
+    startPosition = start.position();
+    cutPosition = startPosition;
+    digest = start.digest();
   }
 
   /**
@@ -72,7 +72,7 @@ public final class DigestCheck {
     String where =
         "The first difference is in the batch of positions %d to %d"
             .formatted(first, logged.endPosition() - 1);
-    if (calls != null && first >= snapshotPosition) {
+    if (calls != null && first >= startPosition) {
       where +=
           calls.callCount() == 1
               ? ", in the request " + calls.firstRequestId()

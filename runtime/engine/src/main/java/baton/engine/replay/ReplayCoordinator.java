@@ -3,7 +3,6 @@ package baton.engine.replay;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.ReplayInput;
 import baton.engine.cluster.control.LoggedBatch;
-import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.state.Placement;
@@ -100,7 +99,7 @@ public final class ReplayCoordinator {
   private long abandonedEnd;
 
   /**
-   * The batches are those after the snapshot, in order. It may hold the start of the first.
+   * The batches are those after the start, in order. That may lie within the first.
    *
    * @param budgetBytes that of this worker
    * @param laneBudgetBytes that of the smallest worker
@@ -108,7 +107,8 @@ public final class ReplayCoordinator {
   public ReplayCoordinator(
       Program program,
       Placement owners,
-      Snapshot snapshot,
+      CutPoint start,
+      long fingerprintKey,
       List<LoggedBatch> batches,
       long budgetBytes,
       long laneBudgetBytes,
@@ -123,18 +123,15 @@ public final class ReplayCoordinator {
     this.laneBudgetBytes = laneBudgetBytes;
     this.environment = environment;
     this.ports = ports;
-    fingerprintKey = snapshot.fingerprintKey();
+    this.fingerprintKey = fingerprintKey;
     unparsed = new UnparsedAnswers(program, this.batches);
-    digests = new DigestCheck(snapshot, this.batches, environment, unparsed::hasAnyIn);
-    reached =
-        new CutPoint(
-            snapshot.position(),
-            snapshot.timeMillis(),
-            snapshot.horizonMillis(),
-            snapshot.digest());
+    digests = new DigestCheck(start, this.batches, environment, unparsed::hasAnyIn);
+    reached = start;
   }
 
-  /** Call it once every owner has the snapshot. With nothing to replay, it ends at once. */
+  /**
+   * Call it once every owner has the state at the start. With nothing to replay, it ends at once.
+   */
   public void start() {
     require(Stage.NEW);
     goOn();

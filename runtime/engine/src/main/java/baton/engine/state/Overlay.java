@@ -56,6 +56,22 @@ public final class Overlay {
     put(hash(key), null);
   }
 
+  /** Writes or deletes that key. */
+  public void apply(Change change) {
+    byte[] value = change.value();
+    put(HashedKey.of(change.key(), seed), value);
+    openBytes += value == null ? 0 : value.length;
+  }
+
+  /** Takes the changes of another on the same store. This must be empty, and that one uncut. */
+  public void takeOver(Overlay other) {
+    if (unstoredBytes() > 0 || other.layersNewestFirst.length > 1 || other.store != store) {
+      throw new IllegalStateException("only an empty overlay takes over another's open layer");
+    }
+    layersNewestFirst = other.layersNewestFirst;
+    openBytes = other.openBytes;
+  }
+
   /** Roughly how much has been written since the last cut. */
   public long uncutBytes() {
     return openBytes;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.engine.batch.BatchPart;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Format14;
 import baton.engine.cluster.format.Payload;
@@ -61,7 +62,7 @@ class DecoderFuzzTest {
             new PeerMessage.Join(
                 3, new JoinCandidate(Samples.member(1), PARTITIONS, true), true, false),
             new PeerMessage.Suspect(3, 1, List.of(0, 2), true, List.of(2)),
-            new PeerMessage.StandbyDelta(3, 4, PARTITIONS, List.of(new byte[9])),
+            new PeerMessage.StandbyDelta(3, 4, PARTITIONS, List.of(new byte[9]), KindSet.EMPTY),
             new PeerMessage.Fill(new FillMessage.Request(9, 7, PARTITIONS, 2)),
             new PeerMessage.Fill(new FillMessage.Part(7, 8, 2, 3, 4, List.of(new byte[9]), true)),
             new PeerMessage.EnterGeneration(

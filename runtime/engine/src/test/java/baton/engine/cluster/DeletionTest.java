@@ -2,6 +2,7 @@ package baton.engine.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Snapshot.Base;
 import baton.engine.cluster.format.BlobRef;
@@ -148,7 +149,7 @@ class DeletionTest {
       List<byte[]> bytes = chunks.stream().map(Chunk::bytes).toList();
       Chunk.writeAll(bytes, allPartitions(), disk);
       overlay.dropOldestCut();
-      return new HeldDelta(0, number, allPartitions(), bytes);
+      return new HeldDelta(0, number, allPartitions(), bytes, KindSet.EMPTY);
     }
 
     Map<StateKey, Byte> unexpired() {

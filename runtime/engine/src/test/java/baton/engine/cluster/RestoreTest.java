@@ -195,7 +195,8 @@ class RestoreTest {
     List<Chunk> early = chunksOf((byte) 1);
     snapshot = writeAfter(first, 0, early);
     startWanting(new BitSet());
-    localStore.hold(new HeldDelta(0, 1, owned, early.stream().map(Chunk::bytes).toList()));
+    localStore.hold(
+        new HeldDelta(0, 1, owned, early.stream().map(Chunk::bytes).toList(), KindSet.EMPTY));
     runFor(10);
 
     Snapshot inItsPlace = writeAfter(first, 9, chunksOf((byte) 2));

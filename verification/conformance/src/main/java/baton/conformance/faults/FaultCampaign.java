@@ -105,6 +105,16 @@ public final class FaultCampaign implements Callable<Integer> {
   }
 
   @Option(
+      names = "--cuts",
+      description = "Adds many crashes between a snapshot's cut and its commit.")
+  private boolean cuts;
+
+  public FaultCampaign withCrashesAfterCuts() {
+    cuts = true;
+    return this;
+  }
+
+  @Option(
       names = "--lasting",
       description = "Has one fault last, such as a stalled disk, and requires progress meanwhile.")
   private boolean lasting;
@@ -169,6 +179,9 @@ public final class FaultCampaign implements Callable<Integer> {
           if (eager) {
             simulation.makeEager(random -> SettingsTable.all(RandomSchedulerTuning.next(random)));
           }
+          if (cuts) {
+            simulation.crashBeforeSnapshots();
+          }
           Map<String, Long> counters = simulation.run();
           // Raising a budget restarts every worker, which could hide a hang, so it must be rare.
           long allowedCount = 2 + seedCount.incrementAndGet() / SEEDS_FOR_A_RAISED_BUDGET;
@@ -190,6 +203,7 @@ public final class FaultCampaign implements Callable<Integer> {
                     ? ""
                     : " --" + traffic().name().toLowerCase(Locale.ROOT))
                 + (eager ? " --eager" : "")
+                + (cuts ? " --cuts" : "")
                 + (lasting ? " --lasting" : "")
                 + " --trace --seed",
             seeds + ", no violation and no hang");

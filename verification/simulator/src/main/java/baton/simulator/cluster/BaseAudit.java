@@ -35,7 +35,8 @@ final class BaseAudit {
         "a base differs from the deltas that it replaces");
   }
 
-  private static Map<ByteBuffer, ByteBuffer> stateFrom(
+  /** The stored keys and values that a restore from that base would give. */
+  static Map<ByteBuffer, ByteBuffer> stateFrom(
       Snapshot.Base base, Snapshot last, Function<BlobRef, byte[]> blobs) {
     Deque<SnapshotIndex> indexes = new ArrayDeque<>();
     for (Snapshot at = last; at.number() > base.number(); at = indexes.getFirst().previous()) {

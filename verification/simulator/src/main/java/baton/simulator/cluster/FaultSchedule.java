@@ -4,6 +4,7 @@ import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.port.LifecycleEvent;
+import baton.engine.cluster.port.Streams;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,25 @@ final class FaultSchedule {
       }
     }
     eventLoop.after(40 * MILLI, () -> crashAfterEach(awaited));
+  }
+
+  /**
+   * Again and again holds up a snapshot's index, and crashes a worker meanwhile, so that the others
+   * may go on from that snapshot's cut. Half of those failovers meet a second crash.
+   */
+  void crashBeforeSnapshots() {
+    long micros = eventLoop.span(200 * MILLI, 2 * SECOND);
+    if (eventLoop.now() + micros >= end) {
+      return;
+    }
+    cluster.log.takeDown(Streams.CATALOG, micros);
+    long first = eventLoop.random.nextLong(micros);
+    eventLoop.after(first, () -> crashThatOrAnother(injector.pickVictim()));
+    if (eventLoop.chance(0.5)) {
+      eventLoop.after(
+          first + eventLoop.span(MILLI, SECOND), () -> crashThatOrAnother(injector.pickVictim()));
+    }
+    eventLoop.after(micros + eventLoop.span(300 * MILLI, 2 * SECOND), this::crashBeforeSnapshots);
   }
 
   private void crashThatOrAnother(SimulatedMachine machine) {

@@ -57,6 +57,7 @@ public final class FaultSimulation {
   private final LogOracle oracle;
   private final SimulatedClients clients;
   private final Set<String> aimedPaths = new HashSet<>();
+  private boolean crashesBeforeSnapshots;
   private long neededBudgetBytes;
   private List<Submission.Call> possiblePoisonRequests = List.of();
 
@@ -159,6 +160,11 @@ public final class FaultSimulation {
     }
   }
 
+  /** Before {@link #run}: adds many crashes between a snapshot's cut and its commit. */
+  public void crashBeforeSnapshots() {
+    crashesBeforeSnapshots = true;
+  }
+
   /** Before {@link #run}: gives the workers a budget that a request of up to a megabyte fits. */
   public void leaveRoomForLargeEntities() {
     cluster.settings =
@@ -190,7 +196,12 @@ public final class FaultSimulation {
     recover();
     oracle.checkReads();
     new ReplayAudit(seed, eventLoop, oracle.fingerprintKey())
-        .check(oracle.stretches(), releases, cluster, DiskAudit.owned(cluster, oracle));
+        .check(
+            oracle.stretches(),
+            oracle.firstStates(),
+            releases,
+            cluster,
+            DiskAudit.owned(cluster, oracle));
     cluster.machines.forEach(SimulatedMachine::stop);
     require(
         eventLoop.counters.getOrDefault("replays_over_budget", 0L) == 0,
@@ -205,6 +216,7 @@ public final class FaultSimulation {
     eventLoop.runFor(SECOND);
     await("formed", cluster::isWhole);
     aimedPaths.clear();
+    crashesBeforeSnapshots = false;
     long generation = oracle.generation();
     suffer(List.copyOf(Fault.HARMLESS), slowness::maybeOverwork);
     require(oracle.generation() == generation, "a healthy cluster changed its generation");
@@ -220,6 +232,9 @@ public final class FaultSimulation {
     FaultSchedule schedule = new FaultSchedule(cluster, injector, faults, micros);
     schedule.start();
     schedule.crashAfterEach(aimedPaths);
+    if (crashesBeforeSnapshots) {
+      eventLoop.after(SECOND, schedule::crashBeforeSnapshots);
+    }
     eventLoop.runFor(micros);
     eventLoop.runFor(Math.max(0, injector.lastEnd() - eventLoop.now()));
     eventLoop.trace("fault", "no more");

@@ -24,6 +24,7 @@ import baton.engine.cluster.port.Log;
 import baton.steps.Facts;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.calls.InternalCall;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -31,6 +32,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -76,6 +78,8 @@ final class LogOracle {
   private final SimulatedWorkload.Reference reference;
   private final SimulatedReceiver receiver;
   private final SpoolJudge spoolJudge = new SpoolJudge(this::committed);
+  private final TreeMap<Long, Map<ByteBuffer, ByteBuffer>> firstStates = new TreeMap<>();
+  private long auditedGeneration = -1;
   private long generation = -1;
   private long lastCommitted = -1;
   private long position;
@@ -154,6 +158,11 @@ final class LogOracle {
   /** Every settled batch so far. */
   List<ReplayAudit.Stretch> stretches() {
     return stretches;
+  }
+
+  /** By position, what each generation's first snapshot holds, and so what it has recovered. */
+  NavigableMap<Long, Map<ByteBuffer, ByteBuffer>> firstStates() {
+    return firstStates;
   }
 
   long fingerprintKey() {
@@ -243,6 +252,10 @@ final class LogOracle {
           eventLoop.count("bases_of_several_slices", slicedNumber == next.base().number() ? 1 : 0);
         }
         snapshot = next;
+        if (next.generation() != auditedGeneration && !isSnapshotWithinABatch()) {
+          auditedGeneration = next.generation();
+          firstStates.put(next.position(), BaseAudit.stateFrom(next.base(), next, this::bytesOf));
+        }
         snapshotObserver.run();
         eventLoop.count("snapshots_within_batches", isSnapshotWithinABatch() ? 1 : 0);
       }

@@ -3,23 +3,28 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.LogOracle.require;
 
 import baton.engine.batch.BatchPart;
+import baton.engine.batch.RequestRecord;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.replay.ReplayCoordinator;
+import baton.engine.state.Change;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
  * Runs a simulation's whole log again with a {@link ReplayCoordinator}, on other owners and in
- * little memory. It must arrive at what the cluster's disks hold. Links are delayed at random, and
- * the replay often starts afresh from a snapshot that it has cut, as it would after a crash.
+ * little memory. It must pass through the first snapshot of each generation, byte for byte, and
+ * arrive at what the cluster's disks hold. Links are delayed at random, and the replay often starts
+ * afresh from a snapshot that it has cut, as it would after a crash.
  */
 final class ReplayAudit {
   /** Batches that one release ran, with their parts inline. */
@@ -39,6 +44,7 @@ final class ReplayAudit {
 
   void check(
       List<Stretch> history,
+      Map<Long, Map<ByteBuffer, ByteBuffer>> firstStates,
       List<Program> releases,
       SimulatedCluster cluster,
       Map<StateKey, byte[]> disks) {
@@ -51,18 +57,17 @@ final class ReplayAudit {
           hasOldForm
               ? stretch.batches.stream().map(ReplayAudit::inOldForm).toList()
               : stretch.batches;
-      for (boolean hasEnded = false; !hasEnded; ) {
-        Placement owners = Placement.even(1 + random.nextInt(4));
-        long fullBytes = 64L << random.nextInt(10);
-        long budgetBytes = 1_024L << 2 * random.nextInt(7);
-        hasEnded =
-            replay.run(
-                releases.get(stretch.release),
-                batches,
-                owners,
-                budgetBytes,
-                fullBytes,
-                () -> !random.nextBoolean());
+      int from = 0;
+      for (int to = 1; to <= batches.size(); to++) {
+        long position = batches.get(to - 1).endPosition();
+        if (to == batches.size() || firstStates.containsKey(position)) {
+          run(replay, releases.get(stretch.release), batches.subList(from, to));
+          from = to;
+        }
+        if (firstStates.get(position) instanceof Map<ByteBuffer, ByteBuffer> logged) {
+          requireSame(logged, asLogged(stored), position);
+          eventLoop.count("recoveries_checked", 1);
+        }
       }
     }
     own.counters.forEach((name, total) -> eventLoop.count("audited_" + name, total));
@@ -72,6 +77,45 @@ final class ReplayAudit {
             require(
                 DiskAudit.isCopy(cluster, key, value, disks.get(key)),
                 "a serial replay differs on " + key));
+  }
+
+  private void run(SimulatedReplay replay, Program program, List<LoggedBatch> batches) {
+    for (boolean hasEnded = false; !hasEnded; ) {
+      Placement owners = Placement.even(1 + random.nextInt(4));
+      long fullBytes = 64L << random.nextInt(10);
+      long budgetBytes = 1_024L << 2 * random.nextInt(7);
+      hasEnded =
+          replay.run(program, batches, owners, budgetBytes, fullBytes, () -> !random.nextBoolean());
+    }
+  }
+
+  /**
+   * The pages of the indexes of timers and effects depend on the order in which versions came home.
+   * Those are judged by the wakes and deliveries that follow.
+   */
+  private static void requireSame(
+      Map<ByteBuffer, ByteBuffer> logged, Map<ByteBuffer, ByteBuffer> replayed, long position) {
+    List<StateKey> different =
+        Stream.concat(logged.keySet().stream(), replayed.keySet().stream())
+            .distinct()
+            .filter(key -> !Objects.equals(logged.get(key), replayed.get(key)))
+            .map(key -> StateKey.decode(key.array()))
+            .filter(key -> !key.isIndex())
+            .toList();
+    require(
+        different.isEmpty(),
+        "at " + position + " a recovery differs from a replay on " + different);
+  }
+
+  /** In the form of {@link BaseAudit#stateFrom}. */
+  private static Map<ByteBuffer, ByteBuffer> asLogged(Map<StateKey, byte[]> stored) {
+    Map<ByteBuffer, ByteBuffer> state = new HashMap<>();
+    stored.forEach(
+        (key, value) -> {
+          Change change = RequestRecord.withoutInternalCall(new Change(key.encode(), value));
+          state.put(ByteBuffer.wrap(change.key()), ByteBuffer.wrap(change.value()));
+        });
+    return state;
   }
 
   /**

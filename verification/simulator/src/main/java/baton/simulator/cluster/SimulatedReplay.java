@@ -3,7 +3,6 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.LogOracle.require;
 
 import baton.engine.cluster.control.LoggedBatch;
-import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.pending.PendingIndex;
@@ -113,7 +112,8 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
         new ReplayCoordinator(
             program,
             placement,
-            snapshotOf(reached),
+            reached,
+            fingerprintKey,
             batches.stream().filter(logged -> logged.endPosition() > reached.position()).toList(),
             budgetBytes,
             budgetBytes,
@@ -173,28 +173,6 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
       }
       overlay.dropOldestCut();
     }
-  }
-
-  private Snapshot snapshotOf(CutPoint at) {
-    Snapshot first = Snapshot.first(fingerprintKey, 0, Partitioner.UNKEYED);
-    return new Snapshot(
-        fingerprintKey,
-        fingerprintKey,
-        0,
-        0,
-        at.position(),
-        at.timeMillis(),
-        at.horizonMillis(),
-        at.digest(),
-        List.of(),
-        first.streamOffsets(),
-        first.base(),
-        first.spare(),
-        0,
-        first.storedKinds(),
-        List.of(),
-        0,
-        Partitioner.UNKEYED);
   }
 
   private final class Ports implements ReplayMember.Ports {

@@ -1,5 +1,6 @@
 package baton.simulator.cluster;
 
+import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
@@ -80,7 +81,11 @@ final class SnapshotHistory {
     BitSet all = new BitSet();
     all.set(0, Partitions.COUNT);
     return new HeldDelta(
-        latest.generation(), number, all, chunks.stream().map(Chunk::bytes).toList());
+        latest.generation(),
+        number,
+        all,
+        chunks.stream().map(Chunk::bytes).toList(),
+        KindSet.EMPTY);
   }
 
   void requireStateAt(long number, SimulatedDisk disk) {

@@ -39,6 +39,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -74,6 +75,7 @@ public final class Ordering {
   /** By worker, as far as they have been heard. */
   private final SortedMap<Integer, SchedulerControl.MemoryBudget> budgets = new TreeMap<>();
 
+  private final CutOffers offers = new CutOffers();
   private long smallestHeapBytes = Long.MAX_VALUE;
   private boolean areAllStarted;
 
@@ -159,12 +161,7 @@ public final class Ordering {
     delays =
         new BatchDelays(context.telemetry(), context.channel().roster(), clock.monotonicNanos());
     Snapshot snapshot = context.snapshot();
-    reached =
-        new CutPoint(
-            snapshot.position(),
-            snapshot.timeMillis(),
-            snapshot.horizonMillis(),
-            snapshot.digest());
+    reached = CutPoint.of(snapshot);
     reachedEnd = first.firstPosition();
     placedEnd = first.firstPosition();
     snapshotPosition = snapshot.position();
@@ -180,6 +177,10 @@ public final class Ordering {
   public void serve() {
     areAllStarted = true;
     replayIfReady();
+  }
+
+  void offered(int worker, SchedulerControl.CutOffered offer) {
+    offers.add(worker, offer);
   }
 
   void heard(int worker, SchedulerControl.MemoryBudget budget) {
@@ -212,6 +213,7 @@ public final class Ordering {
     replayer =
         isSmall || foreign.contains(BroadcastTree.LEADER) ? largestWorker : BroadcastTree.LEADER;
     replayStartNanos = clock.monotonicNanos();
+    long startPosition = chooseStart();
     if (!toReplay.isEmpty()) {
       context
           .telemetry()
@@ -221,13 +223,13 @@ public final class Ordering {
                   .mapToLong(
                       logged ->
                           logged.endPosition()
-                              - Math.max(snapshotPosition, logged.batch().firstPosition()))
+                              - Math.max(startPosition, logged.batch().firstPosition()))
                   .sum());
       context
           .telemetry()
           .notice(
               LifecycleEvent.REPLAYING,
-              "positions %d to %d".formatted(snapshotPosition, manifests.settledPosition()));
+              "positions %d to %d".formatted(startPosition, manifests.settledPosition()));
     }
     long smallest =
         budgets.values().stream()
@@ -243,9 +245,27 @@ public final class Ordering {
       packets.sendTo(
           replayer, new SchedulerControl.ReplayBatches(List.of(), true, smallest, foreign));
     } else {
-      replayHere.accept(new SchedulerControl.ReplayBatches(toReplay, true, smallest, foreign));
+      replayHere.accept(
+          new SchedulerControl.ReplayBatches(List.copyOf(toReplay), true, smallest, foreign));
     }
     toReplay.clear();
+  }
+
+  /** Returns where the replay starts, and leaves only the batches after that. */
+  private long chooseStart() {
+    OptionalLong cut = offers.choose(context.channel().roster().size(), toReplay);
+    offers
+        .workers()
+        .forEach(each -> packets.sendTo(each, new SchedulerControl.CutChosen(cut.isPresent())));
+    long start = cut.orElse(snapshotPosition);
+    if (cut.isPresent()) {
+      context
+          .telemetry()
+          .count("positions_spared", start - toReplay.getFirst().batch().firstPosition());
+      context.telemetry().count("replays_from_a_cut", 1);
+      toReplay.removeIf(logged -> logged.endPosition() <= start);
+    }
+    return start;
   }
 
   private void noteLargestWorker() {
@@ -374,6 +394,11 @@ public final class Ordering {
       context.ready().accept(new Ready.Ran());
       return;
     }
+    require(
+        manifests.batchesUpTo(Long.MAX_VALUE).stream()
+            .allMatch(logged -> logged.endPosition() <= reached.position()),
+        "a replay ends after the last committed batch",
+        reached);
     context.telemetry().count("replay_nanos", clock.monotonicNanos() - replayStartNanos);
     manifests.replayed(reached.digest(), choice.environment(), compiler.get());
     SchedulerControl.Serve serve =
@@ -533,6 +558,9 @@ public final class Ordering {
               last.batch().idRules().horizonMillis(),
               last.digest());
       reachedEnd = cutPosition;
+      if (context.channel().roster().version() >= ClusterVersion.V0_4_0) {
+        packets.sendToAll(SchedulerControl.CutSettled.of(cutNumber, snapshotPosition, reached));
+      }
     }
     Consumer<CutPoint> callback = awaitingCut;
     awaitingCut = null;

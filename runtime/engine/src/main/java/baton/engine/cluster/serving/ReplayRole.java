@@ -30,6 +30,12 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
   private final ReplayMember member;
   private final List<LoggedBatch> batches = new ArrayList<>();
 
+  /** Another lane's messages may overtake the word of where the replay starts. */
+  private final List<Runnable> awaitingStart = new ArrayList<>();
+
+  /** The state that the owners have as the replay begins. Null until it is known. */
+  private CutPoint start;
+
   /** Null unless this worker is coordinating. */
   private ReplayCoordinator coordinator;
 
@@ -47,6 +53,12 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
             program, owners, owner, context.snapshot().fingerprintKey(), budgetBytes, this);
   }
 
+  void startAt(CutPoint at) {
+    start = at;
+    awaitingStart.forEach(Runnable::run);
+    awaitingStart.clear();
+  }
+
   void resumeAfterCut() {
     packets.sendToAll(new SchedulerControl.CutReplay());
     coordinator.resume();
@@ -54,13 +66,18 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
 
   /** Takes some of the batches that this worker is to coordinate, and starts after the last. */
   void add(SchedulerControl.ReplayBatches some) {
+    if (start == null) {
+      awaitingStart.add(() -> add(some));
+      return;
+    }
     batches.addAll(some.batches());
     if (some.isLast()) {
       coordinator =
           new ReplayCoordinator(
               program,
               owners,
-              context.snapshot(),
+              start,
+              context.snapshot().fingerprintKey(),
               batches,
               budgetBytes,
               some.smallestBudgetBytes(),
@@ -77,6 +94,10 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
   }
 
   void receiveAsMember(int from, byte[] message) {
+    if (start == null) {
+      awaitingStart.add(() -> receiveAsMember(from, message));
+      return;
+    }
     long startNanos = context.clock().monotonicNanos();
     member.receive(from, message);
     count("replay_work_nanos,part=owner", context.clock().monotonicNanos() - startNanos);

@@ -9,10 +9,12 @@ import baton.engine.cluster.control.StreamOffsets;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ClusterVersion;
+import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.cluster.scheduling.Ready;
 import baton.engine.cluster.scheduling.SchedulerContext;
 import baton.engine.cluster.scheduling.SchedulerMetrics;
 import baton.engine.cluster.scheduling.SchedulerProgress;
+import baton.engine.cluster.scheduling.SettledCut;
 import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.wire.Message;
 import baton.engine.pending.PendingIndex;
@@ -32,6 +34,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -39,7 +42,7 @@ import java.util.Set;
  * One member's part in giving requests their positions, running them and committing them. It takes
  * that member from the replay to serving, and hands each packet to the part that it is for. It
  * handles no failures: when a link or a worker is lost, the next generation gets a new one, which
- * replays the committed requests from the last snapshot.
+ * replays the committed requests from the last snapshot, or from a later {@link SettledCut}.
  *
  * <p>Only the worker's thread may call it. It says what the caller must do through {@link Ready}.
  */
@@ -49,7 +52,7 @@ public final class Scheduler {
 
   /** What one generation's scheduler has learnt, for the next. It can change only the speed. */
   public static final class Legacy {
-    public static final Legacy NONE = new Legacy(null, List.of());
+    public static final Legacy NONE = new Legacy(null, List.of(), null);
 
     /** Null if there is none. */
     private final Shard.Inheritance inheritance;
@@ -57,7 +60,11 @@ public final class Scheduler {
     /** Those of its generation, by whose numbers it names hosts. */
     private final List<ClusterMember> members;
 
-    private Legacy(Shard.Inheritance inheritance, List<ClusterMember> members) {
+    /** Null if there is none. */
+    private final SettledCut lastCut;
+
+    private Legacy(Shard.Inheritance inheritance, List<ClusterMember> members, SettledCut lastCut) {
+      this.lastCut = lastCut;
       this.inheritance = inheritance;
       this.members = members;
     }
@@ -116,6 +123,12 @@ public final class Scheduler {
   /** That of an earlier generation, until this one serves. */
   private Legacy inherited = Legacy.NONE;
 
+  /** The latest that this worker has heard of, in any generation. Null if there is none. */
+  private SettledCut lastCut;
+
+  /** Null unless this worker has offered that cut, and has not heard the leader's choice. */
+  private Overlay offeredChanges;
+
   /** Null on every worker but the leader. */
   private Ordering ordering;
 
@@ -151,6 +164,7 @@ public final class Scheduler {
   /** Call it before this scheduler serves. */
   public void inherit(Legacy legacy) {
     inherited = legacy;
+    lastCut = legacy.lastCut;
   }
 
   /** For the next generation's. It is empty after a failure that a request may have caused. */
@@ -160,7 +174,23 @@ public final class Scheduler {
     }
     return actors == null
         ? inherited
-        : new Legacy(actors.shard().inheritance(), context.channel().roster().members());
+        : new Legacy(actors.shard().inheritance(), context.channel().roster().members(), lastCut);
+  }
+
+  public Optional<SettledCut> lastCut() {
+    return Optional.ofNullable(lastCut);
+  }
+
+  /**
+   * Offers to start the replay at {@link #lastCut}, before this worker is restored.
+   *
+   * @param changes all that its partitions have at that cut, beyond the snapshot
+   */
+  public void offerLastCut(Overlay changes) {
+    offeredChanges = changes;
+    packets.sendTo(
+        BroadcastTree.LEADER,
+        new SchedulerControl.CutOffered(lastCut.at().position(), lastCut.at().digest()));
   }
 
   /** Says that this worker has its partitions and that code. Packets may arrive earlier. */
@@ -177,6 +207,9 @@ public final class Scheduler {
             packets,
             program,
             new ReplayOwner(program.entityTypes(), overlay, pending, this::isFullOfChanges));
+    if (offeredChanges == null) {
+      replay.startAt(CutPoint.of(context.snapshot()));
+    }
     receiveEarly();
   }
 
@@ -392,6 +425,9 @@ public final class Scheduler {
     switch (control) {
       case SchedulerControl.Serve serve -> serve(serve);
       case SchedulerControl.MemoryBudget budget -> ordering.heard(from, budget);
+      case SchedulerControl.CutSettled settled -> lastCut = settled.in(context.channel().roster());
+      case SchedulerControl.CutOffered offer -> ordering.offered(from, offer);
+      case SchedulerControl.CutChosen(boolean isTaken) -> startReplay(isTaken);
       case SchedulerControl.ReplayBatches some -> replay.add(some);
       case SchedulerControl.Replayed replayed -> ordering.replayed(replayed);
       case SchedulerControl.ResumeReplay() -> replay.resumeAfterCut();
@@ -401,6 +437,14 @@ public final class Scheduler {
       case SchedulerControl.CutWanted(long number) -> ordering.cutWanted(number);
       case SchedulerControl.FullOfChanges(boolean isFull) -> ordering.fullOfChanges(from, isFull);
     }
+  }
+
+  private void startReplay(boolean isAtLastCut) {
+    if (isAtLastCut) {
+      overlay.takeOver(offeredChanges);
+    }
+    offeredChanges = null;
+    replay.startAt(isAtLastCut ? lastCut.at() : CutPoint.of(context.snapshot()));
   }
 
   private void serve(SchedulerControl.Serve serve) {

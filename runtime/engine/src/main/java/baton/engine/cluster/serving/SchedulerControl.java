@@ -2,10 +2,13 @@ package baton.engine.cluster.serving;
 
 import baton.engine.batch.Batch;
 import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.control.PartitionAssignment;
+import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.scheduling.CutPoint;
+import baton.engine.cluster.scheduling.SettledCut;
 import baton.engine.scheduler.common.BatchReport;
 import baton.steps.bytes.Tag;
 import java.util.List;
@@ -126,4 +129,45 @@ public sealed interface SchedulerControl {
   /** From the leader: spools have begun to commit its manifests, or have ceased to. */
   @Tag(value = 10, since = ClusterVersion.V0_4_0)
   record Spooling(@Tag(1) boolean isOn) implements SchedulerControl {}
+
+  /** From the leader: the snapshot under way is a {@link SettledCut}, at that {@link CutPoint}. */
+  @Tag(value = 11, since = ClusterVersion.V0_4_0)
+  record CutSettled(
+      @Tag(1) long number,
+      @Tag(2) long snapshotPosition,
+      @Tag(3) long position,
+      @Tag(4) long timeMillis,
+      @Tag(5) long horizonMillis,
+      @Tag(6) long digest)
+      implements SchedulerControl {
+    static CutSettled of(long number, long snapshotPosition, CutPoint at) {
+      return new CutSettled(
+          number,
+          snapshotPosition,
+          at.position(),
+          at.timeMillis(),
+          at.horizonMillis(),
+          at.digest());
+    }
+
+    SettledCut in(Roster roster) {
+      return new SettledCut(
+          roster.generation(),
+          number,
+          snapshotPosition,
+          new CutPoint(position, timeMillis, horizonMillis, digest),
+          roster.assignments().stream()
+              .filter(each -> each.owned().isEmpty())
+              .map(PartitionAssignment::member)
+              .toList());
+    }
+  }
+
+  /** Before its {@link MemoryBudget}: the sender has all its partitions at that cut. */
+  @Tag(value = 12, since = ClusterVersion.V0_4_0)
+  record CutOffered(@Tag(1) long position, @Tag(2) long digest) implements SchedulerControl {}
+
+  /** The answer to that, before anything of the replay. */
+  @Tag(value = 13, since = ClusterVersion.V0_4_0)
+  record CutChosen(@Tag(1) boolean isTaken) implements SchedulerControl {}
 }

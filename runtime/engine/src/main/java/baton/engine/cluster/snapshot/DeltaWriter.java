@@ -1,7 +1,9 @@
 package baton.engine.cluster.snapshot;
 
+import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Platform;
@@ -57,7 +59,10 @@ public final class DeltaWriter {
   private record Turn(long dueMillis, long number, List<Chunk> chunks) {}
 
   private record Packed(
-      PackedDelta delta, List<Chunk> chunks, Map<String, List<byte[]>> copiesByAddress) {}
+      PackedDelta delta,
+      List<Chunk> chunks,
+      KindSet storedKinds,
+      Map<String, List<byte[]>> copiesByAddress) {}
 
   private final long snapshotPeriodMillis;
   private final WorkerClock clock;
@@ -70,6 +75,7 @@ public final class DeltaWriter {
   private final LocalSnapshotStore localStore;
   private final ReportAggregator reports;
   private final long generation;
+  private final boolean sendsKinds;
   private final BitSet owned;
   private final int[] standbys;
   private final Map<Integer, BitSet> partitionsByStandby = new TreeMap<>();
@@ -105,6 +111,7 @@ public final class DeltaWriter {
     this.reports = reports;
     this.scheduler = scheduler;
     generation = channel.roster().generation();
+    sendsKinds = channel.roster().version() >= ClusterVersion.V0_4_0;
     owned = channel.roster().assignments().get(channel.self()).owned();
     gained = new GainedCopies(List.of(), owned);
     standbys = channel.roster().holders(PartitionAssignment::standby);
@@ -120,17 +127,18 @@ public final class DeltaWriter {
     }
   }
 
-  public void cut(long number, List<Change> changes) {
+  /** {@code storedKinds} are all that this worker has encoded so far. */
+  public void cut(long number, List<Change> changes, KindSet storedKinds) {
     if (cutNumber == 0) {
       storedNumber = number - 1;
     }
     cutNumber = number;
     if (Overlay.bytesOf(changes) > platform.heapBytes() / HEAP_PARTS_FOR_STREAMING) {
-      stream(number, new StreamedDelta(changes, disk.hashSeed(), standbys));
+      stream(number, new StreamedDelta(changes, disk.hashSeed(), standbys), storedKinds);
       return;
     }
     GainedCopies copies = gained;
-    jobs.insist(_ -> pack(number, changes, copies), packed -> send(number, packed));
+    jobs.insist(_ -> pack(number, changes, storedKinds, copies), packed -> send(number, packed));
   }
 
   public void copyTo(List<Gain> gains) {
@@ -172,8 +180,8 @@ public final class DeltaWriter {
   }
 
   /** Its standbys get no copy, and read it from the log. */
-  private void stream(long number, StreamedDelta delta) {
-    localStore.hold(new HeldDelta(generation, number, owned, List.of(), null, delta));
+  private void stream(long number, StreamedDelta delta, KindSet storedKinds) {
+    localStore.hold(new HeldDelta(generation, number, owned, List.of(), storedKinds, null, delta));
     append(number, stream -> delta.appendTo(log, stream));
   }
 
@@ -190,6 +198,7 @@ public final class DeltaWriter {
             number,
             owned,
             chunks.stream().map(Chunk::bytes).toList(),
+            packed.storedKinds(),
             packed.delta(),
             null));
     long bytes = bytesOf(chunks);
@@ -221,9 +230,9 @@ public final class DeltaWriter {
   }
 
   /** Runs in a job. */
-  private Packed pack(long number, List<Change> changes, GainedCopies copies) {
+  private Packed pack(long number, List<Change> changes, KindSet storedKinds, GainedCopies copies) {
     PackedDelta delta = new PackedDelta(changes, disk.hashSeed(), standbys);
-    Packed packed = new Packed(delta, new ArrayList<>(), new TreeMap<>());
+    Packed packed = new Packed(delta, new ArrayList<>(), storedKinds, new TreeMap<>());
     partitionsByStandby.forEach(
         (standby, partitions) -> {
           List<Chunk> chunks = delta.chunksOf(standby);
@@ -246,7 +255,12 @@ public final class DeltaWriter {
           .computeIfAbsent(copy.member().address(), _ -> new ArrayList<>())
           .add(
               PeerMessage.CODEC.encode(
-                  new PeerMessage.StandbyDelta(generation, number, copy.partitions(), bytes)));
+                  new PeerMessage.StandbyDelta(
+                      generation,
+                      number,
+                      copy.partitions(),
+                      bytes,
+                      sendsKinds ? packed.storedKinds() : KindSet.EMPTY)));
     }
   }
 

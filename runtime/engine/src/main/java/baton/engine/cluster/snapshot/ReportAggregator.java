@@ -12,7 +12,6 @@ import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message.Report;
 import baton.engine.cluster.wire.Message.Task;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -39,14 +38,14 @@ public final class ReportAggregator {
   private final MembershipSettings settings;
   private final WorkerClock clock;
   private final MemberChannel channel;
-  private final Supplier<BitSet> ownStoredKinds;
+  private final Supplier<KindSet> ownStoredKinds;
   private final Map<Task, PartialReport> partials = new EnumMap<>(Task.class);
 
   public ReportAggregator(
       MembershipSettings settings,
       WorkerClock clock,
       MemberChannel channel,
-      Supplier<BitSet> ownStoredKinds) {
+      Supplier<KindSet> ownStoredKinds) {
     this.ownStoredKinds = ownStoredKinds;
     this.settings = settings;
     this.clock = clock;
@@ -60,7 +59,7 @@ public final class ReportAggregator {
     partial.lastingBytes += report.lastingBytes();
     partial.storedKinds =
         partial.storedKinds.union(
-            worker == channel.self() ? KindSet.of(ownStoredKinds.get()) : report.storedKinds());
+            worker == channel.self() ? ownStoredKinds.get() : report.storedKinds());
     if (partial.missing.isEmpty()) {
       partials.remove(report.task());
       channel.sendUp(

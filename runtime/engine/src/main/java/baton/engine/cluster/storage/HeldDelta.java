@@ -1,5 +1,6 @@
 package baton.engine.cluster.storage;
 
+import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.port.Disk;
 import java.util.BitSet;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.List;
  * that the snapshot of that number is committed in that generation.
  *
  * @param chunks the bytes of each {@link Chunk}
+ * @param storedKinds all that its owner had encoded when it was cut
  * @param own null unless this worker packed them
  * @param streamed if not null, it takes the place of the chunks
  */
@@ -17,11 +19,13 @@ public record HeldDelta(
     long number,
     BitSet partitions,
     List<byte[]> chunks,
+    KindSet storedKinds,
     PackedDelta own,
     StreamedDelta streamed) {
   /** One that another worker has sent. */
-  public HeldDelta(long generation, long number, BitSet partitions, List<byte[]> chunks) {
-    this(generation, number, partitions, chunks, null, null);
+  public HeldDelta(
+      long generation, long number, BitSet partitions, List<byte[]> chunks, KindSet storedKinds) {
+    this(generation, number, partitions, chunks, storedKinds, null, null);
   }
 
   /** Blocks while it writes the changes to those of its partitions. */

@@ -57,7 +57,9 @@ final class HeldDeltas {
   void dropUncompressed() {
     deltas.removeIf(it -> it.streamed() != null);
     deltas.replaceAll(
-        it -> new HeldDelta(it.generation(), it.number(), it.partitions(), it.chunks()));
+        it ->
+            new HeldDelta(
+                it.generation(), it.number(), it.partitions(), it.chunks(), it.storedKinds()));
   }
 
   void dropThoseIn(PartitionWatermarks watermarks) {
@@ -76,8 +78,22 @@ final class HeldDeltas {
    * Empty if any is missing.
    */
   Optional<List<HeldDelta>> covering(BitSet partitions, long after, long last) {
+    return covering(committed(), partitions, after, last);
+  }
+
+  /** Likewise for one snapshot as that generation cut it, whether or not it was committed. */
+  Optional<List<HeldDelta>> ofCut(long generation, long number, BitSet partitions) {
+    return covering(
+        deltas.stream().filter(it -> it.generation() == generation).toList(),
+        partitions,
+        number - 1,
+        number);
+  }
+
+  private static Optional<List<HeldDelta>> covering(
+      List<HeldDelta> among, BitSet partitions, long after, long last) {
     List<HeldDelta> found =
-        committed().stream()
+        among.stream()
             .filter(it -> it.number() > after && it.number() <= last)
             .filter(it -> it.partitions().intersects(partitions))
             .sorted(Comparator.comparingLong(HeldDelta::number))

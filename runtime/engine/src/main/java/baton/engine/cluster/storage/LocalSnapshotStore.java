@@ -252,6 +252,14 @@ public final class LocalSnapshotStore {
     }
   }
 
+  /**
+   * The deltas that that generation cut for that snapshot, if it has them for all those partitions.
+   * Call it after {@link #want}, which leaves only those that have their chunks.
+   */
+  public Optional<List<HeldDelta>> deltasOfCut(long generation, long number, BitSet partitions) {
+    return held.ofCut(generation, number, partitions);
+  }
+
   /** The latest snapshot that all these partitions hold, or -1 until the disk has been opened. */
   public long lowestWatermark(BitSet partitions) {
     return watermarks == null ? -1 : Math.min(watermarks.lowestOf(partitions), target.number());

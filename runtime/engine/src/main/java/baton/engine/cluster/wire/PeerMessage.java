@@ -2,6 +2,7 @@ package baton.engine.cluster.wire;
 
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.DeployedCode;
+import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
@@ -160,7 +161,8 @@ public sealed interface PeerMessage {
       @Tag(1) long generation,
       @Tag(2) long number,
       @Tag(3) BitSet partitions,
-      @Tag(4) List<byte[]> chunks)
+      @Tag(4) List<byte[]> chunks,
+      @Tag(value = 5, since = ClusterVersion.V0_4_0) KindSet storedKinds)
       implements InGeneration {}
 
   /** Part of a copy from an owner's disk, to a new standby or a worker that gains partitions. */
