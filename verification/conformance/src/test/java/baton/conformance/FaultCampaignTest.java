@@ -130,6 +130,17 @@ class FaultCampaignTest {
   }
 
   @Test
+  void replaysThatStartAtACutHoldThemToo() {
+    CampaignResults<String> report =
+        new FaultCampaign()
+            .withPending()
+            .withCrashesAfterCuts()
+            .run(Seeds.first(Boolean.getBoolean("baton.long") ? 400 : 100));
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.totals()).containsKeys("replays_from_a_cut", "recoveries_checked");
+  }
+
+  @Test
   void collectionsThatCallEntitiesHoldThemToo() {
     assertThat(new FaultCampaign().withCallbacks().run(Seeds.first(20)).failures()).isEmpty();
   }

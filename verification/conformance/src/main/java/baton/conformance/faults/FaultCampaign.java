@@ -135,6 +135,14 @@ public final class FaultCampaign implements Callable<Integer> {
         .run();
   }
 
+  /** One seed with that many workers. Throws at any violation. */
+  public Map<String, Long> runWithCrashesAfterCuts(long seed, int workers) {
+    FaultSimulation simulation =
+        new FaultSimulation(seed, new CompiledWorkload(seed, traffic()), workers, null);
+    simulation.crashBeforeSnapshots();
+    return simulation.run();
+  }
+
   private Traffic traffic() {
     if (callbacks) {
       return Traffic.CALLBACKS;

@@ -64,8 +64,11 @@ class SchedulerPlantedBugsTest {
   /** Begins the name of a campaign under one {@link LastingFault}. */
   private static final String LASTING = "LASTING_";
 
+  /** Whole clusters, with crashes between snapshots' cuts and their commits. */
+  private static final String CUTS = "CUTS";
+
   /** Some bugs need a certain pair of workers in a large cluster. */
-  private static final int MAX_LASTING_SEEDS = 1_000;
+  private static final int MAX_CLUSTER_SEEDS = 1_000;
 
   private static final Path SOURCES =
       Path.of(
@@ -141,6 +144,8 @@ class SchedulerPlantedBugsTest {
             new FillSimulation(seed).run();
           } else if (campaign.equals("SPOOLS")) {
             new SpoolSimulation(seed).run();
+          } else if (campaign.equals(CUTS)) {
+            new FaultCampaign().withPending().runWithCrashesAfterCuts(seed, 5);
           } else if (campaign.startsWith(LASTING)) {
             new FaultCampaign()
                 .runLasting(seed, LastingFault.valueOf(campaign.substring(LASTING.length())));
@@ -162,10 +167,7 @@ class SchedulerPlantedBugsTest {
             new ReplacingLoader(this::planted).newInstanceOf(Search.class);
     FutureTask<String> task =
         new FutureTask<>(
-            () ->
-                search.apply(
-                    campaign,
-                    campaign.startsWith(LASTING) ? MAX_LASTING_SEEDS : MAX_SEEDS.get(campaign)));
+            () -> search.apply(campaign, MAX_SEEDS.getOrDefault(campaign, MAX_CLUSTER_SEEDS)));
     new RunnerThread("seeds", task).start();
     return task.get();
   }
