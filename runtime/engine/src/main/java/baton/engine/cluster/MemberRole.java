@@ -29,6 +29,7 @@ import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
+import baton.engine.state.Overlay;
 import baton.engine.waits.PauseStage;
 import java.util.BitSet;
 import java.util.List;
@@ -241,7 +242,12 @@ final class MemberRole {
     isReadingCut = true;
     long maxBytes = settings.snapshots().maxUncutBytes();
     jobs.insist(
-        _ -> CutReader.read(deltas, owned, services.ports().disk(), maxBytes),
+        _ ->
+            CutReader.read(
+                deltas,
+                owned,
+                new Overlay(services.ports().disk(), firstSnapshot.partitioner()),
+                maxBytes),
         read -> {
           read.ifPresent(
               changes -> {

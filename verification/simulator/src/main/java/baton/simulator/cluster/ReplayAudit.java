@@ -9,6 +9,7 @@ import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.replay.ReplayCoordinator;
 import baton.engine.state.Change;
+import baton.engine.state.Partitioner;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
@@ -65,7 +66,7 @@ final class ReplayAudit {
           from = to;
         }
         if (firstStates.get(position) instanceof Map<ByteBuffer, ByteBuffer> logged) {
-          requireSame(logged, asLogged(stored), position);
+          requireSame(logged, stored, position);
           eventLoop.count("recoveries_checked", 1);
         }
       }
@@ -94,28 +95,27 @@ final class ReplayAudit {
    * Those are judged by the wakes and deliveries that follow.
    */
   private static void requireSame(
-      Map<ByteBuffer, ByteBuffer> logged, Map<ByteBuffer, ByteBuffer> replayed, long position) {
+      Map<ByteBuffer, ByteBuffer> logged, Map<StateKey, byte[]> replayed, long position) {
+    Map<StateKey, ByteBuffer> recovered = new HashMap<>();
+    logged.forEach((key, value) -> recovered.put(StateKey.decode(key.array()), value));
     List<StateKey> different =
-        Stream.concat(logged.keySet().stream(), replayed.keySet().stream())
+        Stream.concat(recovered.keySet().stream(), replayed.keySet().stream())
             .distinct()
-            .filter(key -> !Objects.equals(logged.get(key), replayed.get(key)))
-            .map(key -> StateKey.decode(key.array()))
             .filter(key -> !key.isIndex())
+            .filter(key -> !Objects.equals(recovered.get(key), asInABase(key, replayed.get(key))))
             .toList();
     require(
         different.isEmpty(),
         "at " + position + " a recovery differs from a replay on " + different);
   }
 
-  /** In the form of {@link BaseAudit#stateFrom}. */
-  private static Map<ByteBuffer, ByteBuffer> asLogged(Map<StateKey, byte[]> stored) {
-    Map<ByteBuffer, ByteBuffer> state = new HashMap<>();
-    stored.forEach(
-        (key, value) -> {
-          Change change = RequestRecord.withoutInternalCall(new Change(key.encode(), value));
-          state.put(ByteBuffer.wrap(change.key()), ByteBuffer.wrap(change.value()));
-        });
-    return state;
+  /** As {@link BaseAudit#stateFrom} gives it. */
+  private static ByteBuffer asInABase(StateKey key, byte[] value) {
+    return value == null
+        ? null
+        : ByteBuffer.wrap(
+            RequestRecord.withoutInternalCall(new Change(key.encode(Partitioner.UNKEYED), value))
+                .value());
   }
 
   /**

@@ -1,10 +1,12 @@
 package baton.simulator.cluster;
 
+import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.port.ClusterVersion;
+import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.wire.PeerMessage;
 import baton.steps.program.Program;
@@ -56,6 +58,28 @@ class SettledCutTest extends ClusterFixture {
 
     assertThat(total("replays_from_a_cut")).isZero();
     assertThat(total("positions_replayed")).isPositive();
+  }
+
+  @Test
+  void anOwnerServesNoLaneBeforeItHasHeardWhereTheReplayStarts() {
+    cluster.settings = cluster.settings.with("budgetBytes", 1 << 16);
+    form(4);
+    holdUpASnapshot();
+    SimulatedMachine leader = machineOf(0);
+    SimulatedMachine owner = machineOf(1);
+    cluster.noticeObserver =
+        notice -> {
+          if (notice == LifecycleEvent.REPLAYING) {
+            cluster.network.cut(
+                leader, owner, 15 * MILLI + 4 * cluster.network.maxDelayMicros, /* holds= */ true);
+          }
+        };
+
+    machineOf(3).stop();
+    finish();
+
+    assertThat(total("replays_from_a_cut")).isOne();
+    assertThat(total("stretches_replayed_side_by_side")).isOne();
   }
 
   /** No replay encodes it again, so only the copy of the victim's delta can tell. */

@@ -6,7 +6,6 @@ import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
-import baton.engine.state.Store;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -22,12 +21,11 @@ public final class CutReader {
   private CutReader() {}
 
   /**
-   * Blocks. Empty if the changes take more than that many bytes, since only a replay can stop for a
-   * snapshot on its way.
+   * Blocks while it fills that new overlay. Empty if the changes take more than that many bytes,
+   * since only a replay can stop for a snapshot on its way.
    */
   public static Optional<Changes> read(
-      List<HeldDelta> deltas, BitSet owned, Store store, long maxBytes) {
-    Overlay overlay = new Overlay(store);
+      List<HeldDelta> deltas, BitSet owned, Overlay overlay, long maxBytes) {
     KindSet storedKinds = KindSet.EMPTY;
     for (HeldDelta delta : deltas) {
       storedKinds = storedKinds.union(delta.storedKinds());
