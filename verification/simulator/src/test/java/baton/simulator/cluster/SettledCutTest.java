@@ -8,10 +8,12 @@ import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.wire.Message;
 import baton.engine.cluster.wire.PeerMessage;
 import baton.steps.program.Program;
 import java.lang.reflect.Proxy;
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,16 +64,18 @@ class SettledCutTest extends ClusterFixture {
 
   @Test
   void anOwnerServesNoLaneBeforeItHasHeardWhereTheReplayStarts() {
-    cluster.settings = cluster.settings.with("budgetBytes", 1 << 16);
+    cluster.settings = cluster.settings.with("budgetBytes", 1 << 16).with("snapshotMillis", 2_000);
     form(4);
-    holdUpASnapshot();
-    SimulatedMachine leader = machineOf(0);
-    SimulatedMachine owner = machineOf(1);
+    eventLoop.runFor(2 * SECOND);
+    clients.sendOver(5 * SECOND);
+    assertThat(eventLoop.runUntil(() -> oracle.snapshotNumber() > 0, 3 * SECOND)).isTrue();
+    cluster.log.takeDown(Streams.CATALOG, 5 * SECOND);
+    eventLoop.runFor(4 * SECOND);
     cluster.noticeObserver =
         notice -> {
           if (notice == LifecycleEvent.REPLAYING) {
-            cluster.network.cut(
-                leader, owner, 15 * MILLI + 4 * cluster.network.maxDelayMicros, /* holds= */ true);
+            cluster.network.loses = losingTheLeadersNextPacket();
+            eventLoop.after(200 * MILLI, () -> cluster.network.loses = _ -> false);
           }
         };
 
@@ -112,6 +116,21 @@ class SettledCutTest extends ClusterFixture {
     assertThat(total("replays_from_a_cut")).isOne();
     ControlLogState logged = ControlLogState.read(cluster.log.connect(() -> false, () -> {}));
     assertThat(logged.snapshot().orElseThrow().storedKinds().toBitSet()).isEqualTo(kinds);
+  }
+
+  /** And whatever would deliver it again. */
+  private static Predicate<byte[]> losingTheLeadersNextPacket() {
+    boolean[] hasLost = {false};
+    return bytes ->
+        switch (PeerMessage.CODEC.decode(bytes)) {
+          case PeerMessage.Missing _, PeerMessage.Relayed _ -> true;
+          case PeerMessage.Numbered(_, int from, _, _, Message.Packet _)
+              when from == 0 && !hasLost[0] -> {
+            hasLost[0] = true;
+            yield true;
+          }
+          default -> false;
+        };
   }
 
   private void holdUpASnapshot() {
