@@ -2,6 +2,9 @@
  * Runs logged batches again, in bounded memory, and checks them against the log. It knows no
  * scheduler.
  *
+ * <p>A replay starts at the last snapshot. After a failover it starts at the next snapshot's cut
+ * instead, if that is a {@code SettledCut} and every member has its partitions' deltas in memory.
+ *
  * <p>A replay strikes nothing, and runs side by side, on threads of its own. The log says who ran
  * each batch, and which keys it read and wrote. One runner's batches go to one worker, as a
  * <em>lane</em> ({@code LaneAssignment}). Each owner plans how the versions of its objects pass

@@ -9,9 +9,9 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * A leader's memory of the links that have lately lost a message, and so ended a generation. One
- * loss is nobody's fault, but a path that loses every large message would end each generation in
- * turn.
+ * A leader's memory of the links that have lately lost a message for good, and so ended a
+ * generation. One loss is nobody's fault, but a path that loses every large message would end each
+ * generation in turn.
  */
 final class BrokenLinks {
   private static final long MEMORY_MILLIS = 60_000;
