@@ -52,9 +52,10 @@ class TagsTest {
           hidden("net.Hello$Signed"),
           hidden("spans.TraceContexts$Shared"),
           hidden("worker.LoadPoller$Answer"),
-          hidden("worker.StateSampler$Bytes"),
+          hidden("worker.StateSampler$Entry"),
           hidden("worker.StateSampler$Keys"),
           hidden("worker.StateSampler$KeysQuestion"),
+          hidden("worker.StateSampler$ValuesQuestion"),
           hidden("worker.PendingCollector$Share"),
           hidden("worker.PendingCollector$Question"));
 
