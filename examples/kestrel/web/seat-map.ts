@@ -1,6 +1,7 @@
 import { Aborted, BatonClient, Expired, Rejected } from "baton-client";
-import { Checkout, SeatMaps } from "./kestrel.js";
-import { type Actions, type Choice, draw, nameOfSeat, type Page } from "./view.js";
+import { BoxOffice } from "./kestrel.js";
+import { signIn } from "./sign-in.js";
+import { type Actions, type Choice, draw, nameOfSeat, type Page, showProblem } from "./view.js";
 
 const POLL_MILLIS = 500;
 /** The map is no longer live once a read has taken this long. */
@@ -9,10 +10,12 @@ const OVERDUE_MILLIS = 2_000;
 /** What the tab stores, so that a reload shows the same basket, and sends a purchase again under the same ID. */
 type Kept = Pick<Page, "section" | "basket" | "purchaseId">;
 
-// Kestrel has no sign-in. A real shop would choose the buyer on its own server.
-const query = new URLSearchParams(location.search);
-const event = query.get("event") ?? "gala";
-const buyer = query.get("buyer") ?? "ada";
+const session = await signIn().catch((error: Error) => {
+  showProblem(`You cannot sign in: ${error.message}`);
+  throw error;
+});
+const event = new URLSearchParams(location.search).get("event") ?? "gala";
+const buyer = session.subject;
 const storageKey = JSON.stringify(["basket", event, buyer]);
 const kept: Kept = JSON.parse(sessionStorage.getItem(storageKey) ?? "null") ?? { section: 0, basket: [] };
 const page: Page = {
@@ -31,7 +34,7 @@ const actions: Actions = { showSection, toggleSeat, buy };
 const baton = new BatonClient({
   urls: [location.origin],
   deadlineMillis: Number.POSITIVE_INFINITY,
-  token: import.meta.env.VITE_BATON_TOKEN,
+  token: session.token,
 });
 let following: AbortController | undefined;
 
@@ -61,7 +64,7 @@ async function refresh(section: number, superseded: AbortSignal): Promise<void> 
   try {
     const sections = [...new Set([section, ...page.basket.map((choice) => choice.section)])];
     const maps = await Promise.all(
-      sections.map((sectionNumber) => baton.call(SeatMaps.forBuyer({ buyerId: buyer, event, sectionNumber }))),
+      sections.map((sectionNumber) => baton.call(BoxOffice.map({ event, sectionNumber }))),
     );
     if (superseded.aborted) return;
     dropTakenSeats((choice) => maps[sections.indexOf(choice.section)]?.seats?.[choice.number]);
@@ -105,7 +108,7 @@ function toggleSeat(number: number): void {
 async function buy(): Promise<void> {
   const { basket, purchaseId: earlierId } = page;
   const seats = basket.map(({ section, number }) => ({ section, number }));
-  const call = Checkout.pick({ buyer, walletIndex: 0, event, seats });
+  const call = BoxOffice.pick({ event, seats });
   const purchaseId = earlierId ?? call.id;
   update({ purchaseId, isBuying: true, notice: "" });
   void showSection(page.section); // Another section may be on its way.

@@ -61,6 +61,12 @@ export function draw(page: Page, actions: Actions): void {
   drawBasket(page, actions);
 }
 
+/** For a failure before there is a page to draw. */
+export function showProblem(text: string): void {
+  byId("connection").textContent = "Not live";
+  byId("notice").textContent = text;
+}
+
 function drawSections(page: Page, actions: Actions): void {
   const buttons = byId("sections").getElementsByTagName("button");
   for (const [section, free] of page.freeBySection.entries()) {

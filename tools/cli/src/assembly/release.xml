@@ -44,6 +44,7 @@
         <include>sdk/typescript/*.json</include>
         <include>sdk/typescript/src/**</include>
         <include>examples/*/src/main/**</include>
+        <include>examples/kestrel/mocks/*.*</include>
         <include>examples/kestrel/web/*.*</include>
         <!-- The manual links to these. ReleaseTest fails on a link to a file that is not listed. -->
         <include>journal/**</include>

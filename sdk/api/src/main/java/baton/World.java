@@ -29,8 +29,17 @@ import java.util.stream.Stream;
  * one. Nothing here is a transaction: the testkit adds rollback.
  */
 public final class World {
-  /** An effect that has been sent, and has no answer yet. */
-  public record Sent(Entity sender, String id, Effect<?> effect, String idempotencyKey) {}
+  /**
+   * An effect that has been sent, and has no answer yet.
+   *
+   * @param request null unless it is an {@link HttpEffect}
+   */
+  public record Sent(
+      Entity sender, String id, Effect<?> effect, String idempotencyKey, Http request) {
+    public Sent(Entity sender, String id, Effect<?> effect, String idempotencyKey) {
+      this(sender, id, effect, idempotencyKey, null);
+    }
+  }
 
   private record Due(Entity entity, Instant time) {}
 
@@ -372,10 +381,15 @@ public final class World {
     requireAlive(sender);
     Objects.requireNonNull(effect, "effect");
     String key = EffectIds.keyAsSent(effect.idempotencyKey());
-    requireAlive(sender); // The key is the application's code, which may have deleted the sender.
+    Http request = null;
+    if (effect instanceof HttpEffect<?> own) {
+      request = Objects.requireNonNull(own.request(), "request()");
+      var unused = HttpText.of(request.parts());
+    }
+    requireAlive(sender); // Those are the application's code, which may have deleted the sender.
     int count = sendCounts.merge(sender, 1, Integer::sum) - 1;
     String id = EffectIds.of(time.toEpochMilli(), position, count, sender.toString());
-    Sent sent = new Sent(sender, id, effect, key == null ? id : key);
+    Sent sent = new Sent(sender, id, effect, key == null ? id : key, request);
     onSend.accept(sent);
     putEffect(sendCount++, sent);
     undo.add(() -> removeEffect(sent));

@@ -203,7 +203,8 @@ public final class Compatibility {
             : refusals,
         unpacked.with(added),
         search,
-        Stream.concat(warnings.stream(), runs.endedVersions().stream()).toList());
+        Stream.concat(warnings.stream(), runs.endedVersions().stream()).toList(),
+        next.catalogue().effectNames());
   }
 
   /**

@@ -1,6 +1,8 @@
 package baton.testkit;
 
 import baton.Entity;
+import baton.Http;
+import baton.HttpText;
 import baton.Run;
 import baton.Timed;
 import baton.Unsupported;
@@ -46,7 +48,7 @@ final class PlainTestkit extends Testkit {
   private World world;
 
   /** Each effect as it was when it was sent. */
-  private final Map<World.Sent, String> bodies = new IdentityHashMap<>();
+  private final Map<World.Sent, PendingEffect> asSent = new IdentityHashMap<>();
 
   PlainTestkit(PlainApplication application) {
     this.application = application;
@@ -56,9 +58,9 @@ final class PlainTestkit extends Testkit {
 
   private void emptyTheWorld() {
     world = new World();
-    bodies.clear();
+    asSent.clear();
     world.onUse(Rollback::using);
-    world.onSend(sent -> bodies.put(sent, results.writeEffect(sent.effect())));
+    world.onSend(sent -> asSent.put(sent, asPending(sent)));
   }
 
   @Override
@@ -128,13 +130,19 @@ final class PlainTestkit extends Testkit {
   public List<PendingEffect> pendingEffects(String entity) {
     return find(entity).stream()
         .flatMap(sender -> world.sentBy(sender).stream())
-        .map(this::asPending)
+        .map(asSent::get)
         .toList();
   }
 
   private PendingEffect asPending(World.Sent sent) {
     String name = sent.effect().getClass().getSimpleName();
-    return new PendingEffect(sent.id(), name, bodies.get(sent), name, sent.idempotencyKey());
+    String json = results.writeEffect(sent.effect());
+    String request = null;
+    if (sent.request() instanceof Http own) {
+      Object body = own.jsonBody();
+      request = HttpText.of(own.parts()) + (body == null ? "" : results.writeAny(body));
+    }
+    return new PendingEffect(sent.id(), name, json, name, sent.idempotencyKey(), request);
   }
 
   @Override

@@ -18,6 +18,7 @@ import baton.cli.remote.CallCommand;
 import baton.cli.remote.CancelCommand;
 import baton.cli.remote.DeployCommand;
 import baton.cli.remote.EachCommand;
+import baton.cli.remote.EffectCommand;
 import baton.cli.remote.FeedCommand;
 import baton.cli.remote.InspectCommand;
 import baton.cli.remote.LeaveCommand;
@@ -30,6 +31,7 @@ import baton.cli.remote.RunsCommand;
 import baton.cli.remote.StatusCommand;
 import baton.cli.remote.UserIdCommand;
 import baton.cli.remote.WatchCommand;
+import baton.cli.remote.WebhookCommand;
 import baton.cli.worker.DevCommand;
 import baton.cli.worker.WorkerCommand;
 import baton.command.Launcher;
@@ -62,6 +64,8 @@ public final class Main {
     WatchCommand.class,
     InspectCommand.class,
     UserIdCommand.class,
+    EffectCommand.class,
+    WebhookCommand.class,
     PendingCommand.class,
     AnswerCommand.class,
     RunsCommand.class,

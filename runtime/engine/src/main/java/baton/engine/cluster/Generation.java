@@ -84,6 +84,7 @@ final class Generation implements MemberChannel {
     clock = services.clock();
     deferred = services.deferred();
     platform = services.ports().platform();
+    platform.receivers().adopt(roster.providers());
     Telemetry telemetry = services.telemetry();
     self = roster.indexOf(services.self());
     latencyPings = new Periodic(clock);
@@ -282,6 +283,8 @@ final class Generation implements MemberChannel {
       case PeerMessage.Deploy request ->
           asLeader(leader -> leader.reconfigurator().deploy(request));
       case PeerMessage.RaiseVersion _ -> asLeader(leader -> leader.reconfigurator().raiseVersion());
+      case PeerMessage.ChangeProvider change ->
+          asLeader(leader -> leader.reconfigurator().changeProvider(change));
       case PeerMessage.WarmedUp report -> asLeader(leader -> leader.warmed(report));
       case PeerMessage.Handover(_, Roster plan) -> failover.takeOver(plan);
       case PeerMessage.DiskQuery(long generation, int from) -> {

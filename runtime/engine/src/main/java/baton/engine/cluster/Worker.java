@@ -14,12 +14,14 @@ import baton.engine.cluster.control.Checkpoint;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.membership.MembershipState;
+import baton.engine.cluster.membership.ProviderChanger;
 import baton.engine.cluster.membership.VersionRaiser;
 import baton.engine.cluster.pending.AskedWaits;
 import baton.engine.cluster.pending.OverdueWork;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Platform;
+import baton.engine.cluster.port.Provider;
 import baton.engine.cluster.port.WorkerPorts;
 import baton.engine.cluster.quarantine.CrashReports;
 import baton.engine.cluster.quarantine.ReleaseResult;
@@ -68,6 +70,7 @@ public final class Worker {
   private final ProgramCache programCache;
   private final Deployer deployer;
   private final VersionRaiser versionRaiser;
+  private final ProviderChanger providerChanger;
   private final StatusBuilder statusBuilder;
   private final RoleStateMachine roles;
   private final Periodic leaveReminder;
@@ -110,6 +113,7 @@ public final class Worker {
             peerSender,
             this::passReadBarrier);
     versionRaiser = new VersionRaiser(clock, peerSender);
+    providerChanger = new ProviderChanger(clock, peerSender);
     MembershipState membership = new MembershipState(self, clock);
     WorkerServices services =
         new WorkerServices(
@@ -148,9 +152,10 @@ public final class Worker {
     deferred.runAll();
 
     advanceDeployment();
-    versionRaiser.tick(
-        roles.generation().filter(Generation::isServing).map(Generation::roster),
-        settings.current().membership());
+    Optional<Roster> serving =
+        roles.generation().filter(Generation::isServing).map(Generation::roster);
+    versionRaiser.tick(serving, settings.current().membership());
+    providerChanger.tick(serving, settings.current().membership());
     advanceLeaving();
   }
 
@@ -245,6 +250,11 @@ public final class Worker {
   /** Raises the cluster version to the newest that the members support. */
   public void raiseVersion(Consumer<VersionRaiser.Result> callback) {
     versionRaiser.raise(callback);
+  }
+
+  /** See {@link ProviderChanger#change}. */
+  public void changeProvider(String key, List<Provider> next, Consumer<Optional<String>> callback) {
+    providerChanger.change(key, next, callback);
   }
 
   /** Takes a request ID out of quarantine. Calls back once the log has that. */

@@ -1,5 +1,6 @@
 package baton.engine.state;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -14,6 +15,8 @@ public final class DatedIds {
 
   static final int LENGTH = 36;
 
+  private static final long VARIANT_BITS = 0b10L << 62;
+
   /** Each t is a digit of the time, x is any digit, and v is a digit of the variant. */
   private static final String FORM = "tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx";
 
@@ -27,6 +30,12 @@ public final class DatedIds {
   public static String of(long millis, UUID random) {
     long high = millis << 16 | 0x7000 | (random.getMostSignificantBits() & 0xFFF);
     return new UUID(high, random.getLeastSignificantBits()).toString();
+  }
+
+  /** An ID with that date, and with 74 bits of a hash of at least 16 bytes. */
+  public static String of(long millis, byte[] hash) {
+    ByteBuffer bits = ByteBuffer.wrap(hash);
+    return of(millis, new UUID(bits.getLong(), bits.getLong() >>> 2 | VARIANT_BITS));
   }
 
   /** Milliseconds since 1970, or {@link #UNDATED}. */

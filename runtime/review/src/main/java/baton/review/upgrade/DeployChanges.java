@@ -201,7 +201,7 @@ public final class DeployChanges {
     if (Effect.class.isAssignableFrom(type)
         && !type.getSimpleName().equals(successor.getSimpleName())) {
       sentences.add(
-          "Sends new effects as %s. Keep --effect %s too, for those that are pending."
+          "Sends new effects as %s. Keep the receiver of %s too, for those that are pending."
               .formatted(successor.getSimpleName(), type.getSimpleName()));
     }
     if (Record.class.isAssignableFrom(type) != Record.class.isAssignableFrom(successor)) {

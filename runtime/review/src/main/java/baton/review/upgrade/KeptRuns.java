@@ -229,7 +229,7 @@ public final class KeptRuns {
     if (movesAny(linkedCode)) {
       searched.add(new Ref(CodeGraph.Kind.CODE, HiddenRun.WAIT_CLASS));
     }
-    return new SearchPlan(kinds, searched, plan.escapedOrders());
+    return new SearchPlan(kinds, searched, plan.escapedOrders(), plan.formerSenders());
   }
 
   /** The last deploy may be repeated, so a wait that it has dropped counts as known. */

@@ -1,5 +1,6 @@
 package baton.review.upgrade;
 
+import baton.Effect;
 import baton.Entity;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
@@ -100,12 +101,18 @@ public final class Reversibility {
               kinds.set(
                   kind,
                   next.comparators().include(name)
+                      || (type != null && isNewEffect(type))
                       || (type != null
                           && Stream.of(type, makerOf(type))
                               .flatMap(each -> SubtypeIndex.supertypesOf(each).stream())
                               .anyMatch(declared::contains)));
             });
     return kinds;
+  }
+
+  private boolean isNewEffect(Class<?> type) {
+    return Effect.class.isAssignableFrom(type)
+        && new ClassMapping(next.codecs(), present.codecs()).successor(type) == null;
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * What the state itself must be searched for before a deploy is safe, since the code cannot show
@@ -25,19 +26,32 @@ import java.util.TreeMap;
  *     pass the {@link KeyCheck}.
  * @param escapedOrders the old version's types whose stored values must also pass the {@link
  *     OrderProbe}, and with {@link CodeGraph#EQUALITY} those for the {@link EqualityProbe}
+ * @param formerSenders the entity classes that stop being senders, and so must have no effect
+ *     pending
  */
 public record SearchPlan(
     SortedMap<Integer, String> droppedKinds,
     List<Ref> changedCallbacks,
-    Set<String> escapedOrders) {
+    Set<String> escapedOrders,
+    Set<String> formerSenders) {
   /** A deploy adds this to the jar that it logs. */
   public static final String RESOURCE = "META-INF/baton/search-plan";
 
   public static final SearchPlan NONE =
       new SearchPlan(Collections.emptySortedMap(), List.of(), Set.of());
 
+  /** In the place of a kind's number, it marks the name of a former sender. */
+  private static final int NO_KIND = Integer.MAX_VALUE - 1;
+
+  public SearchPlan(
+      SortedMap<Integer, String> droppedKinds,
+      List<Ref> changedCallbacks,
+      Set<String> escapedOrders) {
+    this(droppedKinds, changedCallbacks, escapedOrders, Set.of());
+  }
+
   public boolean isEmpty() {
-    return droppedKinds.isEmpty() && changedCallbacks.isEmpty();
+    return droppedKinds.isEmpty() && changedCallbacks.isEmpty() && formerSenders.isEmpty();
   }
 
   /** Null stands for a jar that no deploy has added to. */
@@ -49,10 +63,16 @@ public record SearchPlan(
     ByteReader in = new ByteReader(bytes);
     List<Ref> changedCallbacks = CodeGraph.read(in);
     Set<String> escapedOrders = CodeGraph.readNames(in);
+    Set<String> formerSenders = new TreeSet<>();
     while (in.hasMore()) {
-      kinds.put(in.readBelow(Integer.MAX_VALUE), in.readString());
+      int kind = in.readBelow(Integer.MAX_VALUE);
+      if (kind == NO_KIND) {
+        formerSenders.add(in.readString());
+      } else {
+        kinds.put(kind, in.readString());
+      }
     }
-    return new SearchPlan(kinds, changedCallbacks, escapedOrders);
+    return new SearchPlan(kinds, changedCallbacks, escapedOrders, formerSenders);
   }
 
   public byte[] toBytes() {
@@ -60,6 +80,7 @@ public record SearchPlan(
     CodeGraph.write(out, changedCallbacks);
     CodeGraph.writeNames(out, escapedOrders);
     droppedKinds.forEach((kind, name) -> out.writeUnsigned(kind).writeString(name));
+    formerSenders.forEach(name -> out.writeUnsigned(NO_KIND).writeString(name));
     return out.toByteArray();
   }
 

@@ -2,6 +2,7 @@ package baton.review.upgrade;
 
 import baton.Abort;
 import baton.abi.codec.TypeDictionary;
+import baton.steps.PendingSummary;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,9 @@ public final class StateTrial implements Program.StateCheck {
    */
   public StateTrial(Program next, Supplier<Program.StateCheck> formCheck) {
     plan = SearchPlan.fromBytes(next.resource(SearchPlan.RESOURCE));
+    if (!plan.formerSenders().isEmpty()) {
+      checks.add(this::pendingEffectIn);
+    }
     if (!plan.droppedKinds().isEmpty()) {
       Program.KindReader reader = next.newLiveKindReader();
       checks.add(
@@ -37,6 +41,15 @@ public final class StateTrial implements Program.StateCheck {
                   .isEmpty();
       checks.add(comesFirst ? 0 : checks.size(), formCheck.get());
     }
+  }
+
+  private Optional<String> pendingEffectIn(String typeName, String key, byte[] state) {
+    return plan.formerSenders().contains(typeName)
+            && PendingSummary.in(state).oldestSendMillis() != PendingSummary.NONE
+        ? Optional.of(
+            "%s no longer implements Sender, but %<s/%s has a pending effect. Keep that until it has its answer."
+                .formatted(typeName, key))
+        : Optional.empty();
   }
 
   @Override

@@ -290,7 +290,19 @@ public final class Upgrade {
                 revived)
             .flatMap(List::stream)
             .toList();
-    return new SearchPlan(names, searched, orders);
+    return new SearchPlan(names, searched, orders, formerSenders());
+  }
+
+  private Set<String> formerSenders() {
+    Set<String> names = new TreeSet<>();
+    for (Class<?> type : stored.classes()) {
+      if (Sender.class.isAssignableFrom(type)
+          && mapping.successor(type) instanceof Class<?> successor
+          && !Sender.class.isAssignableFrom(successor)) {
+        names.add(type.getSimpleName());
+      }
+    }
+    return names;
   }
 
   private Set<String> escapedOrders(List<Ref> changed, AcceptedLosses consent) {
@@ -521,6 +533,7 @@ public final class Upgrade {
 
   /**
    * Timers and effects may be pending, and references may be stored, without anyone knowing where.
+   * Only the {@link #formerSenders} are left to a search.
    */
   private void checkOptIns(Class<?> type) {
     if (Modifier.isAbstract(type.getModifiers())) {
@@ -528,7 +541,8 @@ public final class Upgrade {
     }
     Class<?> successor = mapping.successor(type);
     if (successor == null) {
-      if (Effect.class.isAssignableFrom(type)) {
+      // A pending effect is stored as an object, so one that was never stored was never sent.
+      if (Effect.class.isAssignableFrom(type) && stored.classesOfValues().contains(type)) {
         obstacles.add(
             "The effect %s is gone, but one may be pending. Keep it.".formatted(nameOf(type)));
       }
@@ -539,7 +553,7 @@ public final class Upgrade {
     }
     // A run cannot be Timed, and a class that has never been stored has no timer pending.
     boolean mayLoseTimer = HiddenRun.isRun(successor) && !stored.hasInstances(type);
-    for (Class<?> optIn : List.of(Timed.class, Sender.class, Deletable.class, Effect.class)) {
+    for (Class<?> optIn : List.of(Timed.class, Deletable.class, Effect.class)) {
       if (optIn.isAssignableFrom(type)
           && !optIn.isAssignableFrom(successor)
           && !(optIn == Timed.class && mayLoseTimer)) {

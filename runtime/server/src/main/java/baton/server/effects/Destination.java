@@ -22,6 +22,10 @@ public record Destination(
   /** Stands for each effect's idempotency key, anywhere in a header's value. */
   public static final String KEY_PLACEHOLDER = "{idempotencyKey}";
 
+  public Destination withHeaders(Map<String, String> others) {
+    return new Destination(url, others, isPlainJson, answerStatuses, allowance);
+  }
+
   /** It leaves out whatever may be a secret. */
   @Override
   public String toString() {

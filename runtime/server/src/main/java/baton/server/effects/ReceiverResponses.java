@@ -42,7 +42,7 @@ final class ReceiverResponses {
     String reason = "status " + status;
     // Following it would hand the secret headers to whatever the response names.
     if (status / 100 == 3 && header.apply("Location").orElse(null) instanceof String location) {
-      reason += ", a redirect, which is not followed. Point --effect at " + location;
+      reason += ", a redirect, which is not followed. Point the receiver at " + location;
     }
     if (waitMillis > 0) {
       reason += " (retry after " + Math.ceilDiv(waitMillis, 1_000) + " s)";

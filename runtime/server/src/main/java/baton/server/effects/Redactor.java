@@ -2,9 +2,10 @@ package baton.server.effects;
 
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Hides the secrets that a receiver echoes in an error. It looks for pieces of them, since an echo
@@ -21,15 +22,20 @@ final class Redactor {
 
   private static final Set<String> PUBLIC_HEADERS = Set.of("accept", "content-type", "user-agent");
 
-  private final Set<String> pieces = new HashSet<>();
+  private final Set<String> pieces = ConcurrentHashMap.newKeySet();
 
   Redactor(Collection<Destination> destinations) {
     for (Destination destination : destinations) {
-      destination.headers().forEach(this::addHeader);
+      addHeaders(destination.headers());
       if (destination.url().getRawQuery() instanceof String query) {
         add(query);
       }
     }
+  }
+
+  /** Any thread may add more. */
+  void addHeaders(Map<String, String> headers) {
+    headers.forEach(this::addHeader);
   }
 
   String redact(String whole) {

@@ -2,6 +2,7 @@ package baton.server.effects;
 
 import baton.EffectIds;
 import baton.engine.cluster.port.EffectReceivers;
+import baton.engine.cluster.port.Provider;
 import baton.engine.state.StateKey;
 import baton.server.outbound.HttpPoster;
 import baton.server.spans.Spans;
@@ -24,7 +25,10 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
-/** Posts each effect as a CloudEvent or as plain JSON, signed as Standard Webhooks prescribes. */
+/**
+ * Sends each effect as a CloudEvent, as plain JSON or as its own request, signed as Standard
+ * Webhooks prescribes.
+ */
 public final class Webhooks {
   public static final Duration USUAL_TIMEOUT = Duration.ofSeconds(30);
 
@@ -35,15 +39,15 @@ public final class Webhooks {
   private static final Pattern UNPRINTABLE =
       Pattern.compile("[\\p{Cc}\\p{Cs}\\p{IsNoncharacter_Code_Point}]");
 
-  private final Map<String, Destination> destinations;
-  private final Redactor redactor;
+  private final ReceiverTable receivers;
+  private final Duration timeout;
   private final List<Webhook> signers;
 
   /** Building and signing a request, and looking up its host, stay off the caller's thread. */
   private final Executor threads = Executors.newVirtualThreadPerTaskExecutor();
 
-  /** Null if there is no receiver, so that most workers never load it. */
-  private final HttpPoster http;
+  /** Null until there is a receiver, so that most workers never load it. */
+  private HttpPoster http;
 
   /**
    * @param destinations by the simple name of the effect's class
@@ -53,14 +57,21 @@ public final class Webhooks {
    * @throws IllegalArgumentException if a secret is not in that form, or is too short
    */
   public Webhooks(Map<String, Destination> destinations, List<String> secrets, Duration timeout) {
-    this.destinations = Map.copyOf(destinations);
-    redactor = new Redactor(destinations.values());
+    this.timeout = timeout;
+    receivers = new ReceiverTable(destinations);
     signers = secrets.stream().map(Webhooks::signerOf).toList();
-    http = destinations.isEmpty() ? null : new HttpPoster(timeout);
+    if (!destinations.isEmpty()) {
+      var _ = http(); // Or the first deliveries would wait for its classes, and then go in a burst.
+    }
   }
 
-  public boolean hasReceivers() {
-    return !destinations.isEmpty();
+  public ReceiverTable receivers() {
+    return receivers;
+  }
+
+  private synchronized HttpPoster http() {
+    http = http == null ? new HttpPoster(timeout) : http;
+    return http;
   }
 
   /** A worker's view of these receivers. The executor runs callbacks on that worker's thread. */
@@ -72,13 +83,23 @@ public final class Webhooks {
       private final Map<String, List<Consumer<Response>>> callbacksOfOpenCalls = new HashMap<>();
 
       @Override
+      public void adopt(List<Provider> providers) {
+        receivers.adopt(providers);
+        if (!receivers.isEmpty()) {
+          threads.execute(Webhooks.this::http);
+        }
+      }
+
+      @Override
       public boolean has(String effectName) {
-        return destinations.containsKey(effectName);
+        return receivers.has(effectName);
       }
 
       @Override
       public Allowance allowanceOf(String effectName) {
-        return has(effectName) ? destinations.get(effectName).allowance() : Allowance.UNLIMITED;
+        return has(effectName)
+            ? receivers.entryOf(effectName).destination().allowance()
+            : Allowance.UNLIMITED;
       }
 
       @Override
@@ -88,7 +109,7 @@ public final class Webhooks {
 
       @Override
       public String redact(String text) {
-        return redactor.redact(text);
+        return receivers.redact(text);
       }
 
       @Override
@@ -99,10 +120,11 @@ public final class Webhooks {
           return;
         }
         callsInFlight.merge(effect.name(), 1, Integer::sum);
+        ReceiverTable.Entry receiver = receivers.entryOf(effect.name());
         threads.execute(
             () -> {
               Spans.Delivery delivery = spans.delivering(effect);
-              Response response = exchange(sender, effect, delivery.headers());
+              Response response = exchange(receiver, sender, effect, delivery.headers());
               delivery.end(response instanceof Accepted);
               worker.execute(
                   () -> {
@@ -126,17 +148,30 @@ public final class Webhooks {
   }
 
   private EffectReceivers.Response exchange(
-      StateKey sender, PendingEffect effect, Map<String, String> traceHeaders) {
-    Destination destination = destinations.get(effect.name());
+      ReceiverTable.Entry receiver,
+      StateKey sender,
+      PendingEffect effect,
+      Map<String, String> traceHeaders) {
     try {
-      String body = destination.isPlainJson() ? effect.json() : cloudEvent(sender, effect);
-      Map<String, String> headers = headersFor(destination, effect, body, traceHeaders);
-      return responseOf(
-          destination,
-          http.post(destination.url(), headers, body.getBytes(StandardCharsets.UTF_8)));
+      Destination destination = receivers.destinationOf(receiver);
+      OutgoingRequest request = requestOf(destination, sender, effect);
+      Map<String, String> headers = headersFor(destination, effect, request, traceHeaders);
+      byte[] body = request.body().getBytes(StandardCharsets.UTF_8);
+      return responseOf(destination, http().send(request.method(), request.url(), headers, body));
     } catch (WebhookSigningException | RuntimeException e) {
       return new EffectReceivers.Failed(e.toString());
     }
+  }
+
+  private static OutgoingRequest requestOf(
+      Destination destination, StateKey sender, PendingEffect effect) {
+    if (effect.request() != null) {
+      return OutgoingRequest.beneath(destination.url(), effect.request());
+    }
+    return destination.isPlainJson()
+        ? OutgoingRequest.post(destination.url(), "application/json", effect.json())
+        : OutgoingRequest.post(
+            destination.url(), "application/cloudevents+json", cloudEvent(sender, effect));
   }
 
   /**
@@ -156,14 +191,14 @@ public final class Webhooks {
   }
 
   private Map<String, String> headersFor(
-      Destination destination, PendingEffect effect, String body, Map<String, String> traceHeaders)
+      Destination destination,
+      PendingEffect effect,
+      OutgoingRequest request,
+      Map<String, String> traceHeaders)
       throws WebhookSigningException {
     String key = effect.idempotencyKey();
     long seconds = Instant.now().getEpochSecond();
-    Map<String, String> headers = new LinkedHashMap<>();
-    headers.put(
-        "Content-Type",
-        destination.isPlainJson() ? "application/json" : "application/cloudevents+json");
+    Map<String, String> headers = new LinkedHashMap<>(request.headers());
     headers.put("Accept-Encoding", "identity");
     headers.put("Idempotency-Key", key);
     headers.put("webhook-id", key);
@@ -175,7 +210,7 @@ public final class Webhooks {
             (name, value) -> headers.put(name, value.replace(Destination.KEY_PLACEHOLDER, key)));
     List<String> signatures = new ArrayList<>();
     for (Webhook signer : signers) {
-      signatures.add(signer.sign(key, seconds, body));
+      signatures.add(signer.sign(key, seconds, request.body()));
     }
     if (!signatures.isEmpty()) {
       headers.put("webhook-signature", String.join(" ", signatures));

@@ -1,2 +1,2 @@
-/** Posts effects to their receivers over HTTP. */
+/** Sends effects to their receivers over HTTP. {@code ReceiverTable} knows those. */
 package baton.server.effects;

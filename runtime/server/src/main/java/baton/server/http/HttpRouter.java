@@ -13,6 +13,7 @@ import baton.server.http.admin.AdminRoutes;
 import baton.server.http.admin.ConsoleFiles;
 import baton.server.http.admin.FeedRoutes;
 import baton.server.http.admin.PendingRoutes;
+import baton.server.http.admin.ProviderRoutes;
 import baton.server.http.admin.RunRoutes;
 import baton.server.http.admin.WatchRoutes;
 import baton.server.http.backend.Backend;
@@ -29,6 +30,7 @@ import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.Response;
 import baton.server.http.signin.VerifiedToken;
 import baton.server.http.watch.WatchTable;
+import baton.server.http.webhooks.WebhookRoute;
 import baton.steps.calls.BadCall;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -53,7 +55,21 @@ final class HttpRouter {
       List<String> pattern,
       AccessLevel accessLevel,
       int maxBodyBytes,
-      Handler handler) {}
+      Handler onHead,
+      Handler handler) {
+    Row(
+        HttpMethod method,
+        List<String> pattern,
+        AccessLevel accessLevel,
+        int maxBodyBytes,
+        Handler handler) {
+      this(method, pattern, accessLevel, maxBodyBytes, (_, _) -> {}, handler);
+    }
+
+    Row withHead(Handler first) {
+      return new Row(method, pattern, accessLevel, maxBodyBytes, first, handler);
+    }
+  }
 
   private final Tokens tokens;
   private final TokenlessAccess tokenless;
@@ -68,6 +84,8 @@ final class HttpRouter {
   private final RunRoutes runs;
   private final WatchTable watches;
   private final WatchRoutes watching;
+  private final WebhookRoute webhooks;
+  private final ProviderRoutes providers;
   private final List<Row> rows;
 
   HttpRouter(HttpSettings settings, Backend backend, MemoryBudget budget, HttpMetrics metrics) {
@@ -91,7 +109,9 @@ final class HttpRouter {
             limits.memoryBytes() / 2,
             limits.answerTimeout());
     watching = new WatchRoutes(backend, calls, watches);
-    rows = Stream.concat(postRoutes().stream(), getRoutes().stream()).toList();
+    webhooks = new WebhookRoute(backend, calls);
+    providers = new ProviderRoutes(backend, calls, webhooks);
+    rows = Stream.of(postRoutes(), getRoutes(), providerRoutes()).flatMap(List::stream).toList();
   }
 
   /** The request's route, or a {@link Refusal}. */
@@ -112,6 +132,7 @@ final class HttpRouter {
       throw new Refusal(Refusal.Kind.UNKNOWN, "there is no such route as " + name + hint);
     }
     authorize(exchange, route, client, server);
+    route.onHead().accept(exchange);
     if (!ids.isEmpty() && !hasGoodId) {
       throw RequestIds.INVALID;
     }
@@ -204,13 +225,15 @@ final class HttpRouter {
             USERS_CALLERS_AND_OPERATORS,
             (exchange, path) -> runs.read(exchange, path.get(2), path.get(3))),
         get(
-            "v1/watch/*/*",
-            USERS_AND_CALLERS,
-            (exchange, path) -> watching.watch(exchange, path.get(2), null, path.get(3))),
+                "v1/watch/*/*",
+                USERS_AND_CALLERS,
+                (exchange, path) -> watching.watch(exchange, path.get(2), null, path.get(3)))
+            .withHead((exchange, _) -> WatchRoutes.admit(exchange)),
         get(
-            "v1/watch/*/*/*",
-            USERS_AND_CALLERS,
-            (exchange, path) -> watching.watch(exchange, path.get(2), path.get(3), path.get(4))),
+                "v1/watch/*/*/*",
+                USERS_AND_CALLERS,
+                (exchange, path) -> watching.watch(exchange, path.get(2), path.get(3), path.get(4)))
+            .withHead((exchange, _) -> WatchRoutes.admit(exchange)),
         page("healthz", ANYONE, () -> Response.text(200, "text/plain", "alive\n")),
         get("readyz", ANYONE, (exchange, _) -> exchange.respond(readiness(exchange))),
         page("startupz", ANYONE, this::startup),
@@ -254,6 +277,37 @@ final class HttpRouter {
             (exchange, path) -> exchange.respond(ConsoleFiles.get(path.get(1)))));
   }
 
+  private List<Row> providerRoutes() {
+    return List.of(
+        post(
+                "v1/webhooks/*",
+                ANYONE,
+                WebhookRoute.MAX_BYTES,
+                (exchange, path) -> webhooks.post(exchange, path.get(2)))
+            .withHead((exchange, path) -> webhooks.admit(exchange, path.get(2))),
+        get("v1/admin/providers", OPERATORS, (exchange, _) -> providers.list(exchange)),
+        post(
+            "v1/admin/receivers/*",
+            OPERATORS,
+            ProviderRoutes.MAX_BYTES,
+            (exchange, path) -> providers.setReceiver(exchange, path.get(3))),
+        post(
+            "v1/admin/receivers/*/remove",
+            OPERATORS,
+            0,
+            (exchange, path) -> providers.removeReceiver(exchange, path.get(3))),
+        post(
+            "v1/admin/webhooks/*",
+            OPERATORS,
+            ProviderRoutes.MAX_BYTES,
+            (exchange, path) -> providers.setWebhook(exchange, path.get(3))),
+        post(
+            "v1/admin/webhooks/*/remove",
+            OPERATORS,
+            0,
+            (exchange, path) -> providers.removeWebhook(exchange, path.get(3))));
+  }
+
   /** Each route, such as "GET /v1/requests/*". */
   List<String> routeNames() {
     return rows.stream().map(row -> row.method() + " /" + String.join("/", row.pattern())).toList();
@@ -266,6 +320,7 @@ final class HttpRouter {
         return new HttpRoute(
             row.accessLevel(),
             row.maxBodyBytes(),
+            exchange -> row.onHead().handle(exchange, path),
             exchange -> row.handler().handle(exchange, path));
       }
     }

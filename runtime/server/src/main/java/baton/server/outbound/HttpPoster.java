@@ -16,7 +16,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.hc.client5.http.SystemDefaultDnsResolver;
-import org.apache.hc.client5.http.classic.methods.HttpPost;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -107,9 +107,16 @@ public final class HttpPoster {
 
   /** Blocks for the timeout at most. Of two headers with one name, the later counts. */
   public Outcome post(URI url, Map<String, String> headers, byte[] body) {
-    HttpPost request = new HttpPost(url);
+    return send("POST", url, headers, body);
+  }
+
+  /** The same with any method. */
+  public Outcome send(String method, URI url, Map<String, String> headers, byte[] body) {
+    HttpUriRequestBase request = new HttpUriRequestBase(method, url);
     headers.forEach(request::setHeader);
-    request.setEntity(new ByteArrayEntity(body, null));
+    if (body.length > 0) {
+      request.setEntity(new ByteArrayEntity(body, null));
+    }
     Reception reception = new Reception(request);
     // A thread of its own, since a look-up cannot be cancelled.
     FutureTask<Void> exchange = new FutureTask<>(() -> http.execute(request, reception::read));
@@ -135,11 +142,11 @@ public final class HttpPoster {
 
   /** What has come of one response so far. */
   private static final class Reception {
-    private final HttpPost request;
+    private final HttpUriRequestBase request;
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
     private volatile HttpResponse head;
 
-    Reception(HttpPost request) {
+    Reception(HttpUriRequestBase request) {
       this.request = request;
     }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Exports the spans of traces that callers have sampled. It begins no trace itself. */
@@ -61,7 +62,7 @@ public final class OtlpSpans implements Spans {
 
   private final Tracer tracer;
   private final TraceContexts contexts;
-  private final boolean hasReceivers;
+  private final BooleanSupplier hasReceivers;
   private long second;
   private int callsInSecond;
 
@@ -69,7 +70,8 @@ public final class OtlpSpans implements Spans {
    * @param collector takes OTLP over HTTP
    * @param hasReceivers whether effects are delivered at all, and so need their requests' contexts
    */
-  public OtlpSpans(URI collector, String workerName, TraceContexts contexts, boolean hasReceivers) {
+  public OtlpSpans(
+      URI collector, String workerName, TraceContexts contexts, BooleanSupplier hasReceivers) {
     this.contexts = contexts;
     this.hasReceivers = hasReceivers;
     var exporter = OtlpHttpSpanExporter.builder().setEndpoint(collector.toString()).build();
@@ -104,7 +106,7 @@ public final class OtlpSpans implements Spans {
             .startSpan();
     if (!call.isRead()) {
       span.setAttribute("baton.request.id", call.requestId());
-      if (hasReceivers) {
+      if (hasReceivers.getAsBoolean()) {
         contexts.expect(call.requestId(), headersOf(span));
       }
     }

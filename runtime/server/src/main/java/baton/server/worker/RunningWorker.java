@@ -88,7 +88,10 @@ public final class RunningWorker {
         parts.collector() == null
             ? Spans.NONE
             : new OtlpSpans(
-                parts.collector(), self.name(), contexts, parts.webhooks().hasReceivers());
+                parts.collector(),
+                self.name(),
+                contexts,
+                () -> !parts.webhooks().receivers().isEmpty());
     platform =
         new JvmPlatform(engine, sender, parts.markers(), parts.webhooks(), spans, parts.logClock());
     end = engine.end().thenRun(parts.markers()::discard);
@@ -105,7 +108,8 @@ public final class RunningWorker {
             platform.events(),
             parts.log(),
             parts.disk(),
-            codeVersions);
+            codeVersions,
+            parts.webhooks().receivers());
     AbortTracer tracer =
         new AbortTracer(
             new TracerClusterAccess(engine, codeVersions, parts.log()), parts.settings().limits());

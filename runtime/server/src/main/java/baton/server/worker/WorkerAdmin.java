@@ -7,9 +7,11 @@ import baton.engine.cluster.membership.VersionRaiser;
 import baton.engine.cluster.pending.EffectBacklog;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
+import baton.engine.cluster.port.Provider;
 import baton.engine.cluster.quarantine.ReleaseResult;
 import baton.server.archive.LogReader;
 import baton.server.disk.HashDisk;
+import baton.server.effects.ReceiverTable;
 import baton.server.files.PurgeableLog;
 import baton.server.http.backend.Admin;
 import baton.server.kafka.KafkaLog;
@@ -51,6 +53,7 @@ final class WorkerAdmin implements Admin {
   private final Supplier<Optional<LateAppends.Window>> lateAppends;
   private final boolean hasLogNodes;
   private final Purger purger;
+  private final ReceiverTable receivers;
 
   WorkerAdmin(
       EngineThread engine,
@@ -61,7 +64,9 @@ final class WorkerAdmin implements Admin {
       RecentEvents events,
       PurgeableLog log,
       HashDisk disk,
-      CodeVersions codeVersions) {
+      CodeVersions codeVersions,
+      ReceiverTable receivers) {
+    this.receivers = receivers;
     logReader = new LogReader(log, LOG_TIMEOUT);
     purger = new Purger(engine, log, logReader, disk, self.name());
     if (!engine.isScratch()) {
@@ -166,12 +171,42 @@ final class WorkerAdmin implements Admin {
   @Override
   public CompletableFuture<DeployResult> deploy(DeployRequest request, BooleanSupplier isAwaited) {
     CompletableFuture<DeployResult> result = new CompletableFuture<>();
-    engine.post(worker -> worker.deploy(request, result::complete, isAwaited));
+    engine.post(
+        worker ->
+            worker.deploy(
+                request, outcome -> result.complete(withMissingReceivers(outcome)), isAwaited));
     return result.thenCompose(
         outcome ->
             request.mode() == DeployRequest.Mode.SWITCH && outcome.refusal().isEmpty()
                 ? engine.takePosition().thenApply(_ -> outcome)
                 : result);
+  }
+
+  private DeployResult withMissingReceivers(DeployResult outcome) {
+    return outcome.with(
+        outcome.effectNames().stream()
+            .filter(name -> outcome.refusal().isEmpty() && !receivers.has(name))
+            .map(
+                "The effect %s has no receiver, and will wait for `baton effect set %<s URL`."
+                    ::formatted)
+            .toList());
+  }
+
+  @Override
+  public ReceiverTable receivers() {
+    return receivers;
+  }
+
+  @Override
+  public CompletableFuture<Void> changeProvider(String key, List<Provider> next) {
+    CompletableFuture<Optional<String>> result = new CompletableFuture<>();
+    engine.post(worker -> worker.changeProvider(key, next, result::complete));
+    return result.thenAccept(
+        problem -> {
+          if (problem.isPresent()) {
+            throw new Refused(problem.get());
+          }
+        });
   }
 
   @Override

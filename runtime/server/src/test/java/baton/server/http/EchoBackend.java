@@ -10,11 +10,13 @@ import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Provider;
 import baton.engine.cluster.quarantine.ReleaseResult;
 import baton.server.aborts.AbortTracer;
 import baton.server.aborts.AbortedRequest;
 import baton.server.aborts.ClusterAborts;
 import baton.server.archive.LogReader;
+import baton.server.effects.ReceiverTable;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.http.backend.CallGroup;
@@ -69,9 +71,19 @@ class EchoBackend implements Backend, Admin, Program {
     public static void of(String name) {}
   }
 
+  private final ReceiverTable receivers = new ReceiverTable(Map.of());
+
   static final class Lobby {
     @Workflow(signedIn = true)
     public static void greet() {}
+
+    record News(String kind) {}
+
+    @Workflow
+    public static void raw(String body) {}
+
+    @Workflow
+    public static void parsed(News news) {}
   }
 
   static final class Echo {
@@ -286,6 +298,17 @@ class EchoBackend implements Backend, Admin, Program {
   @Override
   public CompletableFuture<String> leave() {
     return CompletableFuture.failedFuture(new Refused("An echo never changes."));
+  }
+
+  @Override
+  public ReceiverTable receivers() {
+    return receivers;
+  }
+
+  @Override
+  public CompletableFuture<Void> changeProvider(String key, List<Provider> next) {
+    receivers.adopt(next);
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

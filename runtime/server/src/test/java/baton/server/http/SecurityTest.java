@@ -67,7 +67,8 @@ class SecurityTest extends ServerFixture {
             "GET /startupz",
             "GET /",
             "GET /console",
-            "GET /console/*");
+            "GET /console/*",
+            "POST /v1/webhooks/*"); // It asks for a signature instead.
     List<String> forCallers =
         List.of(
             "POST /v1/batch",

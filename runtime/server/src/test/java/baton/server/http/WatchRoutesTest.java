@@ -83,6 +83,14 @@ class WatchRoutesTest extends ServerFixture {
   }
 
   @Test
+  void itsHeaderSaysHowExactTheArgumentsAre() throws Exception {
+    backend.keepsCallGroups = false;
+
+    assertThat(connect().ask(get(SHOW, SHOP, "Baton-Exact: described")).body())
+        .contains("the description is missing");
+  }
+
+  @Test
   void aSemicolonInTheQueryIsText() throws Exception {
     BufferedReader events = watch("/v1/watch/Meter/of?args=%5B%22a;b%22%5D", 1, "1");
 

@@ -2,6 +2,7 @@ package baton.abi.run;
 
 import baton.EffectIds;
 import baton.Entity;
+import baton.HttpText;
 import baton.RunStatus;
 import baton.World;
 import baton.abi.Cell;
@@ -12,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.function.IntFunction;
 
 /**
  * The runtime's part of the methods that the compiler adds to entities that are {@code Timed}, a
@@ -86,8 +88,25 @@ public final class TimersAndEffects {
       throw execution.meter.unsupported(
           effect.getClass().getName() + " is not one of the application's own effects");
     }
+    return metered(execution, maxBytes -> catalogue.jsonOf(effect, maxBytes));
+  }
+
+  /** The JSON body of an effect's own request. */
+  public static String jsonOfValue(Object value) {
+    Execution execution = Execution.current();
+    return metered(
+        execution, maxBytes -> execution.program.catalogue().jsonOfValue(value, maxBytes));
+  }
+
+  /** See {@link HttpText#of}. */
+  public static String textOfRequest(String[] parts) {
+    Execution.current().meter.spendTicks(HttpText.charsIn(parts));
+    return HttpText.of(parts);
+  }
+
+  private static String metered(Execution execution, IntFunction<byte[]> writer) {
     try {
-      byte[] json = catalogue.jsonOf(effect, execution.meter.limits().valueBytes());
+      byte[] json = writer.apply(execution.meter.limits().valueBytes());
       execution.meter.spendTicks(json.length);
       return new String(json, StandardCharsets.UTF_8);
     } catch (ResultTooLarge tooLarge) {

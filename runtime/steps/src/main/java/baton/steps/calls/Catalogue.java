@@ -176,6 +176,50 @@ public final class Catalogue {
     return ResultWriter.toEffectBody(effect, shapes, maxBytes);
   }
 
+  /** Likewise, that of a value with no declared type. */
+  public byte[] jsonOfValue(Object value, int maxBytes) {
+    return ResultWriter.toJsonOfAnyType(value, shapes, maxBytes);
+  }
+
+  /** The simple names of the classes of effects, in order. */
+  public List<String> effectNames() {
+    return internal.keySet().stream()
+        .filter(name -> name.methodName().equals(HiddenMembers.ANSWER + name.className()))
+        .map(Name::className)
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * The call that gives a webhook's body to a workflow. A {@code String} gets it as it came, and
+   * another type gets those parts of its JSON that it has a place for.
+   *
+   * @throws BadCall if the workflow takes no webhook, or the body does not fit
+   */
+  public byte[] encodeWebhook(String className, String methodName, String body) {
+    Shape shape = takerOfWebhooks(className, methodName).parameters[0].shape();
+    String json =
+        shape.raw == String.class
+            ? new String(new JsonWriter().string(body).toByteArray(), StandardCharsets.UTF_8)
+            : ResponseReader.valueIn(shape, body);
+    return encode(className, null, methodName, "[" + json + "]");
+  }
+
+  /**
+   * @throws BadCall unless it is a static workflow that may write, with one parameter
+   */
+  public Endpoint takerOfWebhooks(String className, String methodName) {
+    List<Endpoint> found = overloads(className, null, methodName);
+    if (found.size() > 1
+        || found.getFirst().parameters.length != 1
+        || found.getFirst().isReadOnly()) {
+      throw BadCall.malformed(
+          BadCall.quote(className + "." + methodName)
+              + " takes no webhook, since it is read-only or has not exactly one parameter");
+    }
+    return found.getFirst();
+  }
+
   /**
    * The answer in a receiver's response, which may say more than the effect wants to know.
    *

@@ -86,7 +86,9 @@ public final class HiddenState {
     int end = body.indexOf(' ');
     String[] nameAndKey = body.substring(1, end).split("/", 2);
     String key = nameAndKey.length == 2 ? nameAndKey[1] : id;
-    return new PendingEffect(id, nameAndKey[0], body.substring(end + 1), className, key);
+    String[] jsonAndRequest = body.substring(end + 1).split("\n", 2);
+    String request = jsonAndRequest.length == 2 ? jsonAndRequest[1] : null;
+    return new PendingEffect(id, nameAndKey[0], jsonAndRequest[0], className, key, request);
   }
 
   /**

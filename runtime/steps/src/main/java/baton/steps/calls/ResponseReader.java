@@ -41,10 +41,22 @@ final class ResponseReader {
     } else if (json.isEmpty()) {
       return "null";
     }
+    return valueIn(shape, status, json, "the answer");
+  }
+
+  /** The same for a webhook's body, which has no status. */
+  static String valueIn(Shape shape, String json) {
+    if (json.isBlank()) {
+      throw BadCall.malformed("the body is empty");
+    }
+    return valueIn(shape, NO_STATUS, json, "the body");
+  }
+
+  private static String valueIn(Shape shape, int status, String json, String what) {
     char[] text = json.toCharArray();
     return JsonInput.read(
         text,
-        "the answer",
+        what,
         in -> {
           StringWriter answer = new StringWriter();
           try (JsonGenerator out = Catalogue.JSON.createGenerator(answer)) {

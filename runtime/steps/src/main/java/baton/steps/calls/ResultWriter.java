@@ -101,6 +101,12 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     return writer.out.toByteArray();
   }
 
+  static byte[] toJsonOfAnyType(Object value, Shapes shapes, int maxBytes) {
+    ResultWriter writer = new ResultWriter(new byte[160], maxBytes, null);
+    writer.write(value, shapes.of(Object.class));
+    return writer.out.toByteArray();
+  }
+
   @Override
   public void putLong(Member member, long value) {
     if (value < 0 && member.shape().isUnsigned) {

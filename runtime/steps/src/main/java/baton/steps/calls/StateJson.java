@@ -456,6 +456,9 @@ public final class StateJson {
         if (effect.hasOwnKey()) {
           json.writeStringField("idempotencyKey", effect.idempotencyKey());
         }
+        if (effect.request() != null) {
+          json.writeStringField("request", effect.request());
+        }
         json.writeFieldName("data");
         json.writeRawValue(effect.json());
         json.writeEndObject();

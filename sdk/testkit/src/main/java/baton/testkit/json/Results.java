@@ -67,6 +67,11 @@ public final class Results {
     return once.whole(effect, types.of(effect.getClass())).json();
   }
 
+  /** The JSON of a value with no declared type. */
+  public String writeAny(Object value) {
+    return new Results(types).whole(value, types.of(Object.class)).json();
+  }
+
   public WrittenValue written(Object value, Type declared) {
     return writtenAs(value, types.of(declared));
   }

@@ -1,7 +1,6 @@
 package baton.cli.cluster;
 
 import baton.command.UsageException;
-import baton.server.files.DurableFiles;
 import baton.server.files.PrivateFolders;
 import com.fasterxml.jackson.core.type.TypeReference;
 import java.io.Closeable;
@@ -18,8 +17,6 @@ import java.util.stream.Stream;
 /** A cluster's folder: {@code cluster.json}, and each node's data and output. */
 public record ClusterFolder(Path path) {
   /** Names the folder in which nodes were last started. */
-  private static final String ORIGIN = "cluster-origin";
-
   record Listing(List<NodeEntry> nodes) {
     Listing {
       nodes = List.copyOf(nodes);
@@ -151,13 +148,7 @@ public record ClusterFolder(Path path) {
 
   /** The same, but it also knows a copy that has no listing, or has the original's path. */
   boolean wasLastStartedElsewhere() throws IOException {
-    Path file = path.resolve(ORIGIN);
-    return isFreshCopy() || (Files.exists(file) && !Files.readString(file).equals(identity()));
-  }
-
-  /** A host's name and a device's number are left out, since a restart may change them. */
-  private String identity() throws IOException {
-    return Files.getAttribute(path, "unix:ino") + " " + path + "\n";
+    return isFreshCopy() || FolderOrigin.wasLastStartedElsewhere(path);
   }
 
   /** A folder that was renamed while its nodes ran can still stop them. */
@@ -176,7 +167,7 @@ public record ClusterFolder(Path path) {
   }
 
   void list(List<NodeEntry> nodes) throws IOException {
+    FolderOrigin.noteStart(path, isFreshCopy());
     FolderJson.write(path.resolve("cluster.json"), new Listing(nodes));
-    DurableFiles.replace(path.resolve(ORIGIN), identity());
   }
 }

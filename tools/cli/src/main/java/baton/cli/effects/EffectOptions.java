@@ -4,21 +4,18 @@ import baton.command.Flags;
 import baton.command.Protections;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
-import baton.engine.cluster.port.EffectReceivers.Allowance;
+import baton.engine.cluster.port.Provider;
 import baton.server.effects.Destination;
+import baton.server.effects.ReceiverSettings;
 import baton.server.effects.Webhooks;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** Where a worker posts effects, in what form and how fast, and how it signs them. */
@@ -154,68 +151,32 @@ public final class EffectOptions {
   }
 
   private Destination destinationOf(String name) {
-    Optional<String> rate =
-        valueOf(
-            RATE, name, "[1-9]\\d{0,6}(/[sm])?", "a whole number of calls, such as 2000 or 90/m");
-    Allowance allowance =
-        new Allowance(
-            rate.map(text -> Integer.parseInt(text.split("/", 2)[0])).orElse(Allowance.ANY),
-            rate.orElse("").endsWith("/m") ? 60_000 : 1_000,
-            valueOf(IN_FLIGHT, name, "[1-9]\\d{0,3}", "from 1 to 9999")
-                .map(Integer::parseInt)
-                .orElse(Allowance.ANY));
-    Set<Integer> statuses =
-        valueOf(ANSWERS, name, "[2-5]\\d\\d(, ?[2-5]\\d\\d)*", "HTTP statuses, such as 402,404")
-            .stream()
-            .flatMap(text -> Stream.of(text.split(", ?")))
-            .map(Integer::valueOf)
-            .collect(Collectors.toSet());
-    return new Destination(
-        urlOf(name),
-        headerFiles.containsKey(name)
-            ? HeaderFiles.read(Flags.path(headerFiles.get(name)))
-            : Map.of(),
-        valueOf(BODY, name, "json|cloudevent", "json or cloudevent").orElse("").equals("json"),
-        statuses,
-        allowance);
-  }
-
-  private Optional<String> valueOf(String flag, String name, String pattern, String expected) {
-    String value = settings().get(flag).get(name);
-    if (value != null && !value.matches(pattern)) {
-      throw new UsageException("%s for %s must be %s.".formatted(flag, name, expected));
-    }
-    return Optional.ofNullable(value);
-  }
-
-  /** No complaint quotes the URL, since that may hold a secret. */
-  private URI urlOf(String name) {
-    String problem;
+    var given =
+        new Provider.Receiver(
+            name,
+            urls.get(name),
+            "",
+            valueOf(BODY, name),
+            valueOf(ANSWERS, name),
+            valueOf(RATE, name),
+            valueOf(IN_FLIGHT, name),
+            0);
+    Destination destination;
     try {
-      URI url = new URI(urls.get(name));
-      problem = problemWith(url);
-      if (problem == null) {
-        return url;
-      }
-    } catch (URISyntaxException e) {
-      problem = "is malformed at character " + (e.getIndex() + 1);
+      destination = ReceiverSettings.destinationOf(given, "--effect-");
+    } catch (IllegalArgumentException wrong) {
+      throw new UsageException(wrong.getMessage(), wrong);
     }
-    throw new UsageException("The URL for the effect " + name + " " + problem + ".");
+    return headerFiles.containsKey(name)
+        ? destination.withHeaders(HeaderFiles.read(Flags.path(headerFiles.get(name))))
+        : destination;
   }
 
-  private static String problemWith(URI url) {
-    String authority = url.getRawAuthority() == null ? "" : url.getRawAuthority();
-    if (authority.contains("@")) {
-      return "has a user or a password, which anybody on this host could read. Give an"
-          + " Authorization header with "
-          + HEADERS_FILE;
-    } else if (authority.contains("_")) {
-      return "has an underscore in its host, which Java's URLs do not allow. Use an alias"
-          + " without one, or the address";
+  private String valueOf(String flag, String name) {
+    String value = settings().get(flag).get(name);
+    if ("".equals(value)) {
+      throw new UsageException("%s for %s must have a value.".formatted(flag, name));
     }
-    boolean isHttp = "http".equals(url.getScheme()) || "https".equals(url.getScheme());
-    return isHttp && url.getHost() != null
-        ? null
-        : "must begin with http:// or https://, and name a host";
+    return value == null ? "" : value;
   }
 }

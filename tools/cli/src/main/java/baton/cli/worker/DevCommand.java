@@ -1,6 +1,7 @@
 package baton.cli.worker;
 
 import baton.cli.cluster.ClusterFolder;
+import baton.cli.cluster.FolderOrigin;
 import baton.cli.cluster.KeptEffectSettings;
 import baton.cli.compile.CompiledApplication;
 import baton.cli.effects.EffectOptions;
@@ -88,6 +89,8 @@ public final class DevCommand implements Callable<Integer> {
       effects.addTo(http.protections()).keepIn(folder);
       FileLog log = new FileLog(folder.resolve("log")); // First, since damage must change nothing.
       keptEffects.save();
+      FolderOrigin.noteStart(folder.toRealPath(), false);
+      webhooks.receivers().ignoreThoseSetBefore(FolderOrigin.copiedAtMillis(folder));
       FutureTask<CompiledApplication> compiled =
           new FutureTask<>(() -> CompiledApplication.in(folder, application));
       Thread.ofPlatform().name("compile").daemon().start(compiled);

@@ -1,5 +1,6 @@
 package baton.cli.worker;
 
+import baton.cli.cluster.FolderOrigin;
 import baton.cli.cluster.WorkerFlagCheck;
 import baton.cli.effects.EffectOptions;
 import baton.command.Flags;
@@ -239,6 +240,9 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
     try (Closeable _ = WorkerFolder.take(folder)) {
       keepProtections(tls.isPresent());
       http.followIssuer();
+      // That of `cluster up` holds the folders of its workers.
+      Path around = folder.toAbsolutePath().resolve("..");
+      webhooks.receivers().ignoreThoseSetBefore(FolderOrigin.copiedAtMillis(around));
       StartTimes times = new StartTimes();
       times.ended("launch");
       // After a power loss the log takes longest to return, and the time until then is free.

@@ -24,7 +24,7 @@ import org.openqa.selenium.interactions.Actions;
 @Tag("processes")
 class SeatMapTest {
   @TempDir Path folder;
-  private final int port = FreePorts.run(2);
+  private final int port = FreePorts.run(3);
   private final String pageUrl = "http://127.0.0.1:" + (port + 1);
   private Terminal terminal;
   private ChromeDriver browser;
@@ -39,16 +39,25 @@ class SeatMapTest {
   void theManualsExamplesRunAndTheMapFollowsEverySale() throws Exception {
     terminal = NodeProjects.copyTo(folder);
     String manual = Files.readString(Terminal.HOME.resolve("docs/web.md"));
-    List<Tutorial.Step> steps = Tutorial.stepsOf(manual.replace("8080", "" + port));
+    List<Tutorial.Step> steps =
+        Tutorial.stepsOf(
+            manual
+                .replace("8081", "ISSUER")
+                .replace("8080", "" + port)
+                .replace("ISSUER", "" + (port + 2)));
     assertThat(steps).hasSizeGreaterThan(8);
     for (Tutorial.Step step : steps) {
       TutorialTest.follow(step, terminal);
     }
 
     browser = Browsers.newBrowser();
+    require(terminal, "export VITE_ISSUER=http://127.0.0.1:" + (port + 2));
     require(terminal, "worker=$!; npm start -- --port " + (port + 1) + " >page.log 2>&1 &");
     await(() -> terminal.run("cat page.log").text(), pageUrl);
     browser.get(pageUrl);
+    await(browser::getTitle, "Sign in");
+    browser.findElement(By.name("login_hint")).sendKeys("ada", Keys.ENTER);
+    awaitText("buyer", "Buying as ada");
     awaitText("connection", "Live");
     awaitText("seats-left", "2,996 seats left");
     awaitSeats("mine", "A1 A2 A3 A4");
@@ -66,6 +75,7 @@ class SeatMapTest {
     checkAPurchaseThatWasRejectedAfterItsReplyWasLost();
     loseASeatWhileBuying();
     keepABasketAcrossSectionsByKeyboard();
+    renewAnEndedToken();
     buyWithManyTabsOpen();
     openBeforeTheEventExists();
 
@@ -188,7 +198,7 @@ class SeatMapTest {
         """
         const rival = [{id: 'quicker', class: 'Checkout', method: 'pick', args: ['cal', 0, 'gala', [{section: 0, number: 125}]]}];
         window.fetch = async (url, options) => {
-          if (options?.body?.includes('"pick"')) await realFetch(url, {...options, body: JSON.stringify(rival)});
+          if (options?.body?.includes('"pick"')) await realFetch(url, {method: 'POST', body: JSON.stringify(rival)});
           return realFetch(url, options);
         };
         """);
@@ -210,6 +220,18 @@ class SeatMapTest {
     browser.navigate().refresh();
     awaitText("basket", "Section 1, seat F2");
     awaitText("basket", "Section 3, seat B5");
+    awaitSeats("chosen", "B5");
+  }
+
+  private void renewAnEndedToken() throws Exception {
+    browser.executeScript(
+        """
+        const key = Object.keys(sessionStorage).find(name => name.startsWith('oidc.user'));
+        const user = {...JSON.parse(sessionStorage[key]), access_token: 'ended.long.ago', expires_at: 1};
+        sessionStorage[key] = JSON.stringify(user);
+        """);
+    browser.navigate().refresh();
+    awaitText("connection", "Live");
     awaitSeats("chosen", "B5");
   }
 
@@ -265,6 +287,8 @@ class SeatMapTest {
   }
 
   private void awaitText(String id, String part) throws Exception {
-    await(() -> browser.findElement(By.id(id)).getText(), part);
+    // A sign-in leaves the page for a moment.
+    String text = "return document.getElementById(arguments[0])?.textContent ?? ''";
+    await(() -> (String) browser.executeScript(text, id), part);
   }
 }

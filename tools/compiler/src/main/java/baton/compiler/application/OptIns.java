@@ -22,6 +22,7 @@ public final class OptIns {
   public static final String SENDER = "baton/Sender";
   public static final String DELETABLE = "baton/Deletable";
   public static final String EFFECT = "baton/Effect";
+  public static final String HTTP_EFFECT = "baton/HttpEffect";
   public static final Set<String> INTERFACES = Set.of(TIMED, SENDER, DELETABLE, EFFECT);
 
   /** The substitutes for {@code Run} and {@code Answer}, and the class of what a wait stores. */

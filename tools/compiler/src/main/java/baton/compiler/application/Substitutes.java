@@ -52,8 +52,9 @@ public final class Substitutes {
   public static final List<String> COPIED =
       List.of("baton/Index", "baton/Index$Range", "baton/Page");
 
-  /** So is this, but only into an application that uses it. */
-  private static final String CALLER = "baton/Caller";
+  /** So are these, but only into an application that uses them. */
+  private static final List<String> COPIED_IF_USED =
+      List.of("baton/Caller", "baton/Http", OptIns.HTTP_EFFECT);
 
   private static final String CALLERS = PACKAGE + "Callers";
   private static final String SOURCE_PACKAGE = "baton/compiler/library/";
@@ -197,7 +198,7 @@ public final class Substitutes {
 
   /** The substitute of this name, or null. */
   static ClassNode find(String name, Application application) {
-    if (!name.startsWith(PACKAGE) && !COPIED.contains(name) && !name.equals(CALLER)) {
+    if (!name.startsWith(PACKAGE) && !COPIED.contains(name) && !COPIED_IF_USED.contains(name)) {
       return null;
     }
     String source =

@@ -75,7 +75,7 @@ final class AddHiddenMembers {
     List<ClassNode> senders = optIns.firstEntitiesImplementing(OptIns.SENDER);
     for (ClassNode sender : senders) {
       AddHiddenMembers members = new AddHiddenMembers(sender, hierarchy);
-      members.addOutbox();
+      members.addOutbox(!optIns.implementing(OptIns.HTTP_EFFECT).isEmpty());
       members.addAnswer(/* isVoid= */ false);
       members.addAnswer(/* isVoid= */ true);
     }
@@ -155,7 +155,7 @@ final class AddHiddenMembers {
     define(code.call(TimersAndEffects.class, "delete").op(RETURN), "delete", "()V");
   }
 
-  private void addOutbox() {
+  private void addOutbox(boolean hasHttpEffects) {
     entity.fields.add(
         new FieldNode(ACC_PRIVATE, HiddenMembers.OUTBOX, OUTBOX.getDescriptor(), null, null));
     // The key and the JSON come first, since a method of the effect may itself send one.
@@ -166,7 +166,16 @@ final class AddHiddenMembers {
                 INVOKEINTERFACE, OptIns.EFFECT, "idempotencyKey", "()Ljava/lang/String;"))
         .call(TimersAndEffects.class, "keyAsSent")
         .store(Code.STRING, 2);
-    send.load(Code.OBJECT, 1).call(TimersAndEffects.class, "jsonOf").store(Code.STRING, 3);
+    send.load(Code.OBJECT, 1);
+    if (hasHttpEffects) {
+      String descriptor = Type.getMethodDescriptor(Code.STRING, Code.OBJECT);
+      send.add(
+          new MethodInsnNode(
+              INVOKESTATIC, Substitutes.PACKAGE + "HttpEffects", "bodyOf", descriptor));
+    } else {
+      send.call(TimersAndEffects.class, "jsonOf");
+    }
+    send.store(Code.STRING, 3);
     outbox(send.self().self(), GETFIELD).load(Code.OBJECT, 1);
     send.load(Code.STRING, 2).load(Code.STRING, 3);
     send.add(callOfOutbox("add", OUTBOX, OUTBOX, Code.OBJECT, Code.STRING, Code.STRING));

@@ -13,7 +13,7 @@ public final class Outbox {
 
   /**
    * Each is {@code @Name json} or {@code @Name/key json}, since a deploy may change the class but
-   * not what was sent.
+   * not what was sent. The request of an {@code HttpEffect} follows on the next line.
    */
   private final Map<String, String> bodies = new LinkedHashMap<>();
 

@@ -65,9 +65,15 @@ class OptInUpgradeTest {
   }
 
   @Test
-  void noInterfaceAndNoEffectMayBeDropped() {
+  void onlySenderAndAnEffectThatWasNeverSentMayBeDropped() {
     assertThat(String.join("\n", obstacles(source(OPTED_IN, "null", MAIL), source("", "null", ""))))
-        .contains("implements Timed", "implements Sender", "implements Deletable", "Mail is gone");
+        .contains("implements Timed", "implements Deletable")
+        .doesNotContain("Sender", "Mail");
+    assertThat(
+            String.join(
+                "\n",
+                obstacles(source(OPTED_IN, "new Mail(\"a\")", MAIL), source(OPTED_IN, "null", ""))))
+        .contains("The effect Mail is gone");
   }
 
   private static List<String> obstacles(String present, String next) {

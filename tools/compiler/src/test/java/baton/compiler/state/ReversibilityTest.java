@@ -55,12 +55,12 @@ class ReversibilityTest {
       delimiter = '|',
       textBlock =
           """
-          extends Entity | extends Entity implements Sender    | undone. | Sender
           extends Entity | extends Entity implements Deletable | undone. | Deletable
           int cents      | long cents                          | undone. | Order.cents
           PAID }         | PAID, DISPUTED }                    | undone once | State.DISPUTED
           /*main*/       | static class Gift extends Note {} @Workflow public static void give() { Entity.get(Order.class, "a").note = new Gift(); } | undone once | Gift
           /*main*/       | static class Coupon extends Entity { Coupon(String key) { super(key); } } @Workflow public static void issue() { new Coupon("c"); } | undone once | Coupon
+          extends Entity { | extends Entity implements Sender { record Mail() implements Effect<Void> {} @Workflow public void mail() { send(new Mail()); } | undone once | Mail
           int cents      | @Renamed("cents") int price         | undone without losing | Order.price
           int cents      | int cents; int tax                  | undone without losing | Order.tax
           """)

@@ -139,7 +139,8 @@ final class Reviewer {
     if (refusal.isEmpty()) {
       lines.addAll(review.warnings());
     }
-    DeployResult result = new DeployResult(lines, refusal, false, present.hash());
+    DeployResult result =
+        new DeployResult(lines, refusal, false, present.hash(), review.effectNames());
     if (refusal.isPresent() || request.mode() != DeployRequest.Mode.SWITCH) {
       return new Verdict(result);
     }

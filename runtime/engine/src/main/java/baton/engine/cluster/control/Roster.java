@@ -3,6 +3,7 @@ package baton.engine.cluster.control;
 import baton.engine.cluster.format.PartitionRanges;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ClusterVersion;
+import baton.engine.cluster.port.Provider;
 import baton.engine.state.Partitioner;
 import baton.engine.state.Partitions;
 import baton.engine.state.Placement;
@@ -11,22 +12,26 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The configuration of one generation: its members, the partitions of each, and the application's
  * code. Members are numbered by their place in it, and worker zero is the leader.
  *
  * @param version the {@link ClusterVersion}, which every member supports. Zero in format 14.
+ * @param providers in the order of their keys
  */
 @Tag(5)
 public record Roster(
     @Tag(1) long generation,
     @Tag(2) List<PartitionAssignment> assignments,
     @Tag(3) DeployedCode code,
-    @Tag(4) int version)
+    @Tag(4) int version,
+    @Tag(value = 5, since = ClusterVersion.V0_4_0) List<Provider> providers)
     implements ControlEntry {
   public static final int NOBODY = -1;
 
@@ -39,7 +44,7 @@ public record Roster(
   }
 
   public Roster(long generation, List<PartitionAssignment> assignments, DeployedCode code) {
-    this(generation, assignments, code, ClusterVersion.FIRST);
+    this(generation, assignments, code, ClusterVersion.FIRST, List.of());
   }
 
   /** The newest version that any member supports. */
@@ -71,14 +76,28 @@ public record Roster(
   }
 
   public Roster withVersion(int laterVersion) {
-    return new Roster(generation, assignments, code, laterVersion);
+    return new Roster(generation, assignments, code, laterVersion, providers);
+  }
+
+  /** The provider with that key, in a list that is empty if there is none. */
+  public List<Provider> providersWith(String key) {
+    return providers.stream().filter(each -> each.key().equals(key)).toList();
+  }
+
+  /** With those in the place of {@link #providersWith} that key. */
+  public Roster withProviders(String key, List<Provider> next) {
+    List<Provider> all =
+        Stream.concat(providers.stream().filter(each -> !each.key().equals(key)), next.stream())
+            .sorted(Comparator.comparing(Provider::key))
+            .toList();
+    return new Roster(generation, assignments, code, version, all);
   }
 
   /** The same members and partitions, with that worker in the leader's place. */
   public Roster ledBy(int worker) {
     List<PartitionAssignment> swapped = new ArrayList<>(assignments);
     Collections.swap(swapped, 0, worker);
-    return new Roster(generation, swapped, code, version);
+    return new Roster(generation, swapped, code, version, providers);
   }
 
   private static int lowestVersionOf(List<PartitionAssignment> assignments) {

@@ -14,6 +14,7 @@ import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.Provider;
 import baton.engine.cluster.settings.MembershipSettings;
 import baton.engine.cluster.storage.LocalSnapshotStore;
 import baton.engine.cluster.storage.StreamEndsCheck;
@@ -84,6 +85,7 @@ public final class LeaderElect {
   private long lastJoinAt;
   private DeployedCode code;
   private int version;
+  private List<Provider> providers;
   private Optional<SwitchApproval> approval = Optional.empty();
 
   public LeaderElect(
@@ -118,6 +120,7 @@ public final class LeaderElect {
     announcements = new Periodic(clock);
     code = logState.code().orElseThrow();
     version = logState.version();
+    providers = logState.roster().map(Roster::providers).orElse(List.of());
     spoolTakeover = new SpoolTakeover(telemetry, newJobs.get(), log, logState);
     spoolTakeover.start(() -> begin(wonClaim, approvalsByHash));
   }
@@ -140,6 +143,7 @@ public final class LeaderElect {
             PlacementPlanner.afterFailover(logState.roster(), failover.survivors(), onDisks));
       }
       case WonClaim.Planned(_, Roster plan) -> {
+        providers = plan.providers();
         // The version rises only with nothing to replay, so that a replay that differs can go back.
         if (logState.isAllInSnapshot()) {
           version = Math.max(version, plan.version());
@@ -319,7 +323,7 @@ public final class LeaderElect {
   }
 
   private void record(List<PartitionAssignment> assignments) {
-    Roster roster = new Roster(generation(), assignments, code, version);
+    Roster roster = new Roster(generation(), assignments, code, version, providers);
     AgreedSettings agreedSettings = AgreedSettings.of(proposedSettings);
     Snapshot snapshot = logState.snapshot().orElseThrow();
     List<ControlEntry> entries = new ArrayList<>(List.of(roster, agreedSettings));

@@ -165,6 +165,13 @@ public final class Reconfigurator {
     }
   }
 
+  /** Plans a generation of the same members with that change. Nobody must warm up for it. */
+  public void changeProvider(PeerMessage.ChangeProvider change) {
+    if (!isShedding && leavers.isEmpty()) {
+      planAtOnce(roster.withProviders(change.key(), change.next()));
+    }
+  }
+
   /**
    * Plans that those members rest. They hold everybody up, so this goes before any plan that is not
    * ready, and waits for no turn.
@@ -313,7 +320,8 @@ public final class Reconfigurator {
     pendingJoins.all().forEach(join -> disks.put(join.member(), join.onDisk()));
     List<PartitionAssignment> assignments =
         PlacementPlanner.afterFailure(Optional.of(roster), List.copyOf(disks.keySet()), disks);
-    return new Roster(roster.generation(), assignments, roster.code(), roster.version());
+    return new Roster(
+        roster.generation(), assignments, roster.code(), roster.version(), roster.providers());
   }
 
   private void forgetSilentJoins() {
@@ -410,7 +418,7 @@ public final class Reconfigurator {
   }
 
   private void adopt(List<PartitionAssignment> assignments, DeployedCode code, Snapshot latest) {
-    plan = new Roster(roster.generation(), assignments, code, roster.version());
+    plan = new Roster(roster.generation(), assignments, code, roster.version(), roster.providers());
     planNumber++;
     plannedAt = clock.now();
     answeredAt.clear();

@@ -233,7 +233,7 @@ final class EffectDeliveries {
   /** Why an effect that is not held has to wait, or null if nothing is wrong. */
   private String errorOf(String effectName) {
     if (!receivers.has(effectName)) {
-      return "its owner was started without --effect " + effectName + "=URL";
+      return "it has no receiver; see `baton effect list`";
     }
     String error = classNamed(effectName).queue.lastError();
     return error.isEmpty() ? null : "it waits behind others, which fail: " + error;
@@ -321,7 +321,7 @@ final class EffectDeliveries {
     workLeft--;
     try {
       List<PendingEffect> effects = effectsOf(sender);
-      effects.forEach(effect -> workLeft -= 1 + effect.json().length() / CHARS_IN_A_UNIT_OF_WORK);
+      effects.forEach(effect -> workLeft -= 1 + effect.sizeChars() / CHARS_IN_A_UNIT_OF_WORK);
       return effects;
     } catch (UnreadableState problem) {
       telemetry.count("effects_failed", 1);

@@ -32,7 +32,7 @@ final class EffectQueue {
     }
 
     private long sizeBytes() {
-      return OVERHEAD_BYTES + (long) effect.json().length() + sender.key().length();
+      return OVERHEAD_BYTES + (long) effect.sizeChars() + sender.key().length();
     }
   }
 

@@ -3,6 +3,7 @@ package baton.engine.cluster.port;
 import baton.engine.state.StateKey;
 import baton.steps.PendingEffect;
 import baton.steps.bytes.Tag;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -80,10 +81,13 @@ public interface EffectReceivers {
     }
   }
 
-  /** It gives the same answer for as long as the process runs. */
+  /** Called as each generation begins, with what its roster says. */
+  default void adopt(List<Provider> providers) {}
+
+  /** It gives the same answer throughout a generation. */
   boolean has(String effectName);
 
-  /** It gives the same answer for as long as the process runs. */
+  /** It gives the same answer throughout a generation. */
   default Allowance allowanceOf(String effectName) {
     return Allowance.UNLIMITED;
   }

@@ -11,6 +11,7 @@ import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Crash;
+import baton.engine.cluster.port.Provider;
 import baton.engine.cluster.storage.FillMessage;
 import baton.engine.cluster.support.ClusterClock;
 import baton.steps.bytes.Tag;
@@ -195,6 +196,11 @@ public sealed interface PeerMessage {
   /** An operator asks the leader to raise the cluster's version. */
   @Tag(24)
   record RaiseVersion(@Tag(1) long generation) implements LeaderRequest {}
+
+  /** An operator asks the leader to set the provider with that key, or with none to remove it. */
+  @Tag(value = 40, since = ClusterVersion.V0_4_0)
+  record ChangeProvider(@Tag(1) long generation, @Tag(2) String key, @Tag(3) List<Provider> next)
+      implements LeaderRequest {}
 
   @Tag(14)
   record Deploy(

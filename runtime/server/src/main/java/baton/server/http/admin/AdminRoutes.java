@@ -305,7 +305,7 @@ public final class AdminRoutes {
                     Refusal.Kind.UNKNOWN, "there is no entity class " + BadCall.quote(className)));
   }
 
-  private static void await(HttpExchange exchange, CompletableFuture<String> change) {
+  static void await(HttpExchange exchange, CompletableFuture<String> change) {
     exchange.onTimeout = () -> exchange.refuse(IN_DOUBT);
     var _ = change.whenComplete((done, error) -> exchange.respondLater(() -> outcome(done, error)));
   }

@@ -11,6 +11,7 @@ import baton.steps.calls.Exactness;
 import baton.steps.program.Program;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /**
  * Opens watches. Each begins with an ordinary read of its own, so its first result has everything
@@ -30,6 +31,10 @@ public final class WatchRoutes {
     this.watches = watches;
   }
 
+  public static void admit(HttpExchange exchange) {
+    exchange.keepHeaders(List.of(EXACT_HEADER));
+  }
+
   /** The key is null for a static workflow. */
   public void watch(HttpExchange exchange, String className, String keyInPath, String method) {
     exchange.id = null;
@@ -42,8 +47,7 @@ public final class WatchRoutes {
     String key = keyInPath == null ? null : query.key(keyInPath);
     String arguments = query.text("args").orElse("[]");
     Exactness exactness =
-        Exactness.of(
-            exchange.head.headers().get(EXACT_HEADER), query.text("description").orElse(null));
+        Exactness.of(exchange.keptHeader(EXACT_HEADER), query.text("description").orElse(null));
     if (exchange.head.method().equals(HttpMethod.HEAD)) {
       throw Refusal.malformed("a watch has no end, so use GET");
     } else if (backend.isDraining()) {

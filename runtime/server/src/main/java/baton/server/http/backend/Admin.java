@@ -5,8 +5,10 @@ import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.pending.EffectBacklog;
 import baton.engine.cluster.pending.OverdueWork;
 import baton.engine.cluster.port.Crash;
+import baton.engine.cluster.port.Provider;
 import baton.engine.cluster.quarantine.ReleaseResult;
 import baton.server.archive.LogReader;
+import baton.server.effects.ReceiverTable;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,11 @@ public interface Admin {
 
   /** Raises the cluster version, after which no worker of an earlier one can join. */
   CompletableFuture<String> raiseVersion();
+
+  ReceiverTable receivers();
+
+  /** Puts the provider, or none, in the place of any with that key. */
+  CompletableFuture<Void> changeProvider(String key, List<Provider> next);
 
   /** The requests that are in quarantine, or empty if this worker cannot tell just now. */
   Optional<List<Crash.Suspect>> quarantined();

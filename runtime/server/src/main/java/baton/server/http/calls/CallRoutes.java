@@ -205,6 +205,19 @@ public final class CallRoutes {
         });
   }
 
+  /** Responds once a batch has answered this worker, which shows that it has missed no change. */
+  public void afterALookUp(HttpExchange exchange, Supplier<Response> responder) {
+    submit(
+        exchange,
+        List.of(new Submission.Lookup(newId())),
+        lookup -> {
+          if (lookup.reply(0) == null) {
+            throw Refusal.unavailable("this worker may have missed a change");
+          }
+          return responder.get();
+        });
+  }
+
   private String newId() {
     // The log's time, and so the horizon, stays ahead after a clock that was fast is put right.
     long millis = Math.max(System.currentTimeMillis(), backend.logTimeMillis());

@@ -12,7 +12,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -49,7 +51,7 @@ public final class HttpExchange {
   private static final int MAX_INLINE_PARSE_BYTES = 64 << 10;
 
   /** As much as W3C Trace Context asks to be passed on. */
-  private static final int MAX_TRACE_HEADER_CHARS = 512;
+  private static final int MAX_KEPT_HEADER_CHARS = 512;
 
   /** The number of requests bounds responses of this size. */
   private static final int ASSURED_RESPONSE_BYTES = 1 << 10;
@@ -67,6 +69,8 @@ public final class HttpExchange {
 
   /** What its token may call and read. */
   public CallRights rights = CallRights.ALL;
+
+  private Map<String, String> keptHeaders = Map.of();
 
   /** Null unless its token is a signed-in user's. */
   public SignedInUser user;
@@ -138,8 +142,8 @@ public final class HttpExchange {
     } catch (RuntimeException e) {
       refuse(e);
     }
-    traceparent = traceHeader("traceparent");
-    tracestate = traceparent == null ? null : traceHeader("tracestate");
+    traceparent = shortHeader("traceparent");
+    tracestate = traceparent == null ? null : shortHeader("tracestate");
     acceptsLines = head.headers().containsValue(HttpHeaderNames.ACCEPT, Response.JSON_LINES, true);
     head.headers().clear();
   }
@@ -162,9 +166,23 @@ public final class HttpExchange {
     return acceptsLines;
   }
 
-  private String traceHeader(String name) {
+  /**
+   * The head loses its headers once the request is admitted, since they take memory that nobody
+   * counts. So a handler gets only those that were kept before then.
+   */
+  public void keepHeaders(List<String> names) {
+    keptHeaders = new HashMap<>();
+    names.forEach(name -> keptHeaders.put(name, shortHeader(name)));
+  }
+
+  /** Null if it is missing, is too long or was not kept. */
+  public String keptHeader(String name) {
+    return keptHeaders.get(name);
+  }
+
+  private String shortHeader(String name) {
     String value = head.headers().get(name);
-    return value == null || value.length() > MAX_TRACE_HEADER_CHARS ? null : value;
+    return value == null || value.length() > MAX_KEPT_HEADER_CHARS ? null : value;
   }
 
   /** Once there is a response, the rest of the body is read only to be dropped. */

@@ -6,12 +6,9 @@ import baton.steps.calls.BadCall;
 import baton.steps.calls.CallerBytes;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
-import java.nio.ByteBuffer;
-import java.util.UUID;
 
 /** The sender of a request whose token an issuer has signed. */
 public final class SignedInUser {
-  private static final long VARIANT_BITS = 0b10L << 62;
 
   private final String subject;
   private final byte[] callerBytes;
@@ -46,10 +43,6 @@ public final class SignedInUser {
   public String storedId(String id) {
     byte[] hash = CallerBytes.hashOf(subject, id);
     long millis = DatedIds.millisOf(id);
-    if (millis == DatedIds.UNDATED) {
-      return CallerBytes.undatedId(hash);
-    }
-    ByteBuffer bits = ByteBuffer.wrap(hash);
-    return DatedIds.of(millis, new UUID(bits.getLong(), bits.getLong() >>> 2 | VARIANT_BITS));
+    return millis == DatedIds.UNDATED ? CallerBytes.undatedId(hash) : DatedIds.of(millis, hash);
   }
 }
