@@ -3,6 +3,7 @@
 
   benchmarks/leaving.py sql      how far `baton sync` lags, and whether it gives the audit's totals across a failover
   benchmarks/leaving.py history  the time to replay one sale, and to show its wallet's history, among all of a run's requests
+  benchmarks/leaving.py consume  the other way: how many records of a topic `baton consume` runs in a second, over many keys and on one
   benchmarks/leaving.py waits    p99 with and without a backup running
   benchmarks/leaving.py restore  a restore onto other ports, to before a bad deploy, gives the serial run's state
   benchmarks/leaving.py erase    after `baton purge`, no node's files hold an erased person's email
@@ -169,6 +170,55 @@ def history() -> bool:
             if again['result'] != sale['result'] or not timed('history', wallet, '--log', cluster.log):
                 return False
         return bool(sales)
+
+
+METER = '''
+import baton.*;
+
+public class Meter extends Entity {
+  record Reading(long number, int units) {}
+
+  private long count;
+  private boolean isInOrder = true;
+
+  Meter(String key) {
+    super(key);
+  }
+
+  void add(Reading reading) {
+    isInOrder &= reading.number() == count++;
+  }
+
+  @Workflow
+  public long count() {
+    return isInOrder ? count : -1;
+  }
+
+  @Workflow
+  public static Records.Progress read(Records<Reading> records) {
+    return records.consume("meters", each -> find(Meter.class, each.key()).orElseGet(() -> new Meter(each.key())).add(each.value()));
+  }
+}
+'''
+
+
+def consume() -> bool:
+    """The topics lie on the log nodes. Each time includes the command's start, and the first also the workers' JIT."""
+    (scratch / 'app').mkdir()
+    (scratch / 'app/Meter.java').write_text(METER)
+    with Cluster('cluster', flags.port, scratch / 'app') as cluster:
+        cluster.up()
+        many = flags.rate * flags.seconds
+        for topic, keys, count in [(f'many{turn}', many // 10, many) for turn in range(3)] + [(f'one{turn}', 1, many // 4) for turn in range(3)]:
+            command = 'source bin/jdk.sh && "$JAVA_HOME/bin/java" -cp "target/lib/*" benchmarks/Readings.java "$@" 2>/dev/null'
+            subprocess.run(['bash', '-c', command, 'readings', *map(str, [cluster.log, topic, flags.partitions, keys, count])], cwd=HOME, check=True)
+            began = time.monotonic()
+            baton('consume', 'Meter.read', '--topic', topic, '--brokers', cluster.log, '--dir', cluster.folder, '--once')
+            print(f'{count:,} records on {keys:,} keys: {count / (time.monotonic() - began):,.0f} a second', flush=True)
+            for key in range(0, keys, max(1, keys // 100)):
+                if cluster.call(request('Meter', 'count', key=f'{topic}.{key}'))['reply']['result'] != count // keys:
+                    return False
+        return True
 
 
 def waits():
@@ -365,13 +415,14 @@ def forget():
 
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-parser.add_argument('check', choices=['sql', 'history', 'waits', 'restore', 'erase', 'forget'])
+parser.add_argument('check', choices=['sql', 'history', 'consume', 'waits', 'restore', 'erase', 'forget'])
 parser.add_argument('--port', type=int, default=9000, help='uses a thousand ports from here on')
 parser.add_argument('--workers', type=int, default=3)
 parser.add_argument('--worker-memory', type=int, default=1500, help='in MB')
 parser.add_argument('--keep-feed-seconds', type=int, default=0, help='for waits and forget')
 parser.add_argument('--pairs', type=int, default=4, help='of runs, for waits')
 parser.add_argument('--backup-dir', help="for waits; by default on the nodes' own disk")
+parser.add_argument('--partitions', type=int, default=32, help='for consume')
 parser.add_argument('--rate', type=int, default=5000)
 parser.add_argument('--seconds', type=int, default=20)
 parser.add_argument('--scale', type=float, default=0.005)

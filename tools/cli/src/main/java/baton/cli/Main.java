@@ -16,6 +16,7 @@ import baton.cli.project.NewCommand;
 import baton.cli.remote.AnswerCommand;
 import baton.cli.remote.CallCommand;
 import baton.cli.remote.CancelCommand;
+import baton.cli.remote.ConsumeCommand;
 import baton.cli.remote.DeployCommand;
 import baton.cli.remote.EachCommand;
 import baton.cli.remote.EffectCommand;
@@ -70,6 +71,7 @@ public final class Main {
     AnswerCommand.class,
     RunsCommand.class,
     EachCommand.class,
+    ConsumeCommand.class,
     CancelCommand.class,
     ListCommand.class,
     FeedCommand.class,

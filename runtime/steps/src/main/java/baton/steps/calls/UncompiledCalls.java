@@ -2,6 +2,7 @@ package baton.steps.calls;
 
 import baton.Effect;
 import baton.Entity;
+import baton.Records;
 import baton.abi.EntityType;
 import baton.description.DescriptionWriter;
 import baton.steps.release.CompilerRelease;
@@ -26,7 +27,8 @@ public final class UncompiledCalls {
     shapes =
         new Shapes(
             classes,
-            type -> type.getClassLoader() == loader,
+            // The compiler makes a consumer's argument one of the application's classes.
+            type -> type.getClassLoader() == loader || type.getNestHost() == Records.class,
             types,
             CompilerRelease.NEWEST,
             loader);

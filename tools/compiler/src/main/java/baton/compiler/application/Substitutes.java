@@ -54,7 +54,15 @@ public final class Substitutes {
 
   /** So are these, but only into an application that uses them. */
   private static final List<String> COPIED_IF_USED =
-      List.of("baton/Caller", "baton/Http", OptIns.HTTP_EFFECT);
+      List.of(
+          "baton/Caller",
+          "baton/Http",
+          OptIns.HTTP_EFFECT,
+          "baton/Records",
+          "baton/Records$Action",
+          "baton/Records$Entry",
+          "baton/Records$Failure",
+          "baton/Records$Progress");
 
   private static final String CALLERS = PACKAGE + "Callers";
   private static final String SOURCE_PACKAGE = "baton/compiler/library/";
