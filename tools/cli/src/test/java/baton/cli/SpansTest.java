@@ -36,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,17 @@ class SpansTest {
         Letter(String to) { super(to); send(new Mail(to)); }
 
         @Workflow public static void post(String to) { new Letter(to); }
+
+        public static class Reminder extends Run<Void> {
+          Reminder(String to) { super(to); }
+
+          protected Void run() {
+            sleep("pause", java.time.Duration.ofMillis(200));
+            return await("mail", ask(new Mail(key())));
+          }
+        }
+
+        @Workflow public static void remind(String to) { new Reminder(to).start(); }
       }
       """;
 
@@ -76,8 +88,8 @@ class SpansTest {
   @Test
   void onlyASampledTraceGoesOnToTheCollectorAndTheReceiver() throws Exception {
     start();
-    post("unsampled", "00-" + UNSAMPLED + "-" + CALLERS_SPAN + "-00");
-    post("garbled", "00-nonsense");
+    post("post", "unsampled", "00-" + UNSAMPLED + "-" + CALLERS_SPAN + "-00");
+    post("post", "garbled", "00-nonsense");
     postWithTheClient("sampled");
 
     Await.until(() -> traceparents.size() == 3 && spans().size() == 2);
@@ -104,12 +116,39 @@ class SpansTest {
         .contains("service.name=baton");
   }
 
+  @Test
+  void aTraceFollowsARunAcrossItsWaitsAndEffects() throws Exception {
+    start();
+    post("remind", "unsampled", "00-" + UNSAMPLED + "-" + CALLERS_SPAN + "-00");
+    post("remind", "sampled", "00-" + SAMPLED + "-" + CALLERS_SPAN + "-01");
+
+    Await.until(() -> traceparents.size() == 2 && !named("Reminder answer to Mail").isEmpty());
+    Await.until(() -> !named("Letter.remind").isEmpty());
+    Span call = named("Letter.remind").getFirst();
+    Span wake = named("Reminder wake").getFirst();
+    Span delivery = named("Mail").getFirst();
+    assertThat(all()).allMatch(span -> hex(span.getTraceId()).equals(SAMPLED));
+    assertThat(wake.getParentSpanId()).isEqualTo(call.getSpanId());
+    assertThat(delivery.getParentSpanId()).isEqualTo(wake.getSpanId());
+    assertThat(texts(wake.getAttributesList())).contains("baton.run=Reminder/sampled");
+    assertThat(traceparents)
+        .containsEntry("unsampled", "none")
+        .containsEntry("sampled", "00-" + SAMPLED + "-" + hex(delivery.getSpanId()) + "-01");
+  }
+
   /** It fails if two have one name. */
   private Map<String, Span> spans() {
+    return all().collect(Collectors.toMap(Span::getName, span -> span));
+  }
+
+  private List<Span> named(String name) {
+    return all().filter(span -> span.getName().equals(name)).toList();
+  }
+
+  private Stream<Span> all() {
     return exported.stream()
         .flatMap(resource -> resource.getScopeSpansList().stream())
-        .flatMap(scope -> scope.getSpansList().stream())
-        .collect(Collectors.toMap(Span::getName, span -> span));
+        .flatMap(scope -> scope.getSpansList().stream());
   }
 
   private static List<String> texts(List<KeyValue> attributes) {
@@ -162,9 +201,10 @@ class SpansTest {
     Await.until(() -> Files.readString(folder.resolve("output")).contains("Serving"));
   }
 
-  private void post(String to, String traceparent) throws Exception {
+  private void post(String workflow, String to, String traceparent) throws Exception {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1/call/Letter/post"))
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + port + "/v1/call/Letter/" + workflow))
             .header("Idempotency-Key", "id-" + to)
             .header("traceparent", traceparent)
             .POST(HttpRequest.BodyPublishers.ofString("[\"" + to + "\"]"))

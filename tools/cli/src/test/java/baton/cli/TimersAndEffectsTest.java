@@ -88,7 +88,7 @@ class TimersAndEffectsTest {
 
     Await.until(
         () ->
-            Stream.of("cannot wake", "does not fit", "no answer within", "--effect Lost")
+            Stream.of("cannot wake", "does not fit", "no answer within", "effect set Lost")
                 .allMatch(command("pending")::contains));
     assertThat(command("pending", "--limit=1").lines())
         .singleElement()

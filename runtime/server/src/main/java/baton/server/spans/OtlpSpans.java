@@ -6,6 +6,8 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.waits.HostWait;
 import baton.steps.PendingEffect;
+import baton.steps.calls.InternalCall;
+import baton.steps.program.Program;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.StatusCode;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Exports the spans of traces that callers have sampled. It begins no trace itself. */
 public final class OtlpSpans implements Spans {
@@ -63,15 +66,22 @@ public final class OtlpSpans implements Spans {
   private final Tracer tracer;
   private final TraceContexts contexts;
   private final BooleanSupplier hasReceivers;
+  private final Supplier<Program> program;
   private long second;
   private int callsInSecond;
 
   /**
    * @param collector takes OTLP over HTTP
    * @param hasReceivers whether effects are delivered at all, and so need their requests' contexts
+   * @param program gives null until the code is known
    */
   public OtlpSpans(
-      URI collector, String workerName, TraceContexts contexts, BooleanSupplier hasReceivers) {
+      URI collector,
+      String workerName,
+      TraceContexts contexts,
+      BooleanSupplier hasReceivers,
+      Supplier<Program> program) {
+    this.program = program;
     this.contexts = contexts;
     this.hasReceivers = hasReceivers;
     var exporter = OtlpHttpSpanExporter.builder().setEndpoint(collector.toString()).build();
@@ -106,7 +116,7 @@ public final class OtlpSpans implements Spans {
             .startSpan();
     if (!call.isRead()) {
       span.setAttribute("baton.request.id", call.requestId());
-      if (hasReceivers.getAsBoolean()) {
+      if (hasReceivers.getAsBoolean() || !program.get().catalogue().runResults().isEmpty()) {
         contexts.expect(call.requestId(), headersOf(span));
       }
     }
@@ -147,13 +157,43 @@ public final class OtlpSpans implements Spans {
 
   @Override
   public void ran(List<RequestAnswer> answers) {
-    if (!contexts.expectsAny()) {
+    boolean expects = contexts.expectsAny();
+    if (!expects && !contexts.followsAny()) {
       return;
     }
     for (RequestAnswer answer : answers) {
-      if (answer.request().submission() instanceof Submission.Call call && answer.reply() != null) {
-        contexts.ran(call.requestId(), answer.reply());
+      if (!(answer.request().submission() instanceof Submission.Call call)
+          || answer.reply() == null) {
+        continue;
+      } else if (InternalCall.isInternal(call.call())) {
+        traceStretch(InternalCall.decode(call.call()), answer.reply());
+      } else if (expects) {
+        contexts.ran(call, answer.reply());
       }
+    }
+  }
+
+  /** Gives a run's wake or answer a span, which marks the moment when it ran. */
+  private void traceStretch(InternalCall call, SubmissionReply reply) {
+    boolean isStretch = call instanceof InternalCall.Wake || call instanceof InternalCall.Answer;
+    if (!isStretch
+        || reply.isGap()
+        || !(program.get() instanceof Program present
+            && present.catalogue().isRun(call.typeName()))) {
+      return;
+    }
+    Context parent = contextOf(contexts.nextStretchOf(call.key()));
+    if (isSampled(parent)) {
+      String cause =
+          call instanceof InternalCall.Answer answer ? "answer to " + answer.effectName() : "wake";
+      Span span =
+          tracer
+              .spanBuilder(call.typeName() + " " + cause)
+              .setParent(parent)
+              .setAttribute("baton.run", call.entity())
+              .startSpan();
+      contexts.stretchRan(reply, headersOf(span));
+      end(span, reply);
     }
   }
 

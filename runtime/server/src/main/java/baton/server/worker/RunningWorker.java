@@ -91,7 +91,8 @@ public final class RunningWorker {
                 parts.collector(),
                 self.name(),
                 contexts,
-                () -> !parts.webhooks().receivers().isEmpty());
+                () -> !parts.webhooks().receivers().isEmpty(),
+                codeVersions::program);
     platform =
         new JvmPlatform(engine, sender, parts.markers(), parts.webhooks(), spans, parts.logClock());
     end = engine.end().thenRun(parts.markers()::discard);

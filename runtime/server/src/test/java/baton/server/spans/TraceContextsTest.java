@@ -2,8 +2,10 @@ package baton.server.spans;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.port.ClusterMember;
+import baton.steps.bytes.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -43,9 +45,31 @@ class TraceContextsTest {
     assertThat(owner.of(1, TIME)).isEqualTo(FIRST);
   }
 
+  @Test
+  void aRunGoesOnInTheTraceOfTheLastRequestThatNamedItButNotForEver() {
+    Map<String, String> later = Map.of("traceparent", "later");
+    run("sale", 1, FIRST, "other");
+    run("payment", 2, later, "sale");
+    run("sale", 1, FIRST, "other");
+
+    assertThat(owner.nextStretchOf("other")).isEqualTo(FIRST);
+    assertThat(owner.nextStretchOf("unnamed")).isEmpty();
+    for (int i = 0; i < TraceContexts.MAX_STRETCHES; i++) {
+      assertThat(owner.nextStretchOf("sale")).isEqualTo(later);
+    }
+    assertThat(owner.nextStretchOf("sale")).isEmpty();
+  }
+
   private void run(String id, long position, Map<String, String> headers) {
+    run(id, position, headers, "target");
+  }
+
+  private void run(String id, long position, Map<String, String> headers, String target) {
+    byte[] call =
+        new ByteWriter().writeByte(1).writeString("Sale#pay/0").writeString(target).toByteArray();
     origin.expect(id, headers);
     origin.ran(
-        id, new SubmissionReply(SubmissionReply.Status.COMMITTED, position, TIME, new byte[0]));
+        new Submission.Call(id, call),
+        new SubmissionReply(SubmissionReply.Status.COMMITTED, position, TIME, new byte[0]));
   }
 }

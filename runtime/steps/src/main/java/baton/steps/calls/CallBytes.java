@@ -124,6 +124,15 @@ public final class CallBytes {
    * whatever can be read.
    */
   public static List<String> textsIn(byte[] call, int maxCount) {
+    return textsIn(call, maxCount, /* takesNumbers= */ true);
+  }
+
+  /** The same without the numbers. */
+  public static List<String> stringsIn(byte[] call, int maxCount) {
+    return textsIn(call, maxCount, /* takesNumbers= */ false);
+  }
+
+  private static List<String> textsIn(byte[] call, int maxCount, boolean takesNumbers) {
     List<String> texts = new ArrayList<>();
     try {
       if (CallerBytes.in(call) instanceof byte[] caller) {
@@ -138,7 +147,12 @@ public final class CallBytes {
       while (hasArgument(in) && texts.size() < maxCount) {
         switch (in.readByte()) {
           case STRING -> texts.add(in.readString());
-          case INTEGER -> texts.add(Long.toString(in.readSigned()));
+          case INTEGER -> {
+            long number = in.readSigned();
+            if (takesNumbers) {
+              texts.add(Long.toString(number));
+            }
+          }
           case DECIMAL -> in.skipString();
           case DOUBLE -> in.skip(Long.BYTES);
           default -> {}

@@ -233,7 +233,7 @@ final class EffectDeliveries {
   /** Why an effect that is not held has to wait, or null if nothing is wrong. */
   private String errorOf(String effectName) {
     if (!receivers.has(effectName)) {
-      return "it has no receiver; see `baton effect list`";
+      return "it has no receiver; give it one with `baton effect set " + effectName + " URL`";
     }
     String error = classNamed(effectName).queue.lastError();
     return error.isEmpty() ? null : "it waits behind others, which fail: " + error;
