@@ -29,12 +29,18 @@ final class AdmissionWindow {
   /** The legs of a huge cluster are slow, so it gets the target once more for so many shards. */
   private static final int SHARDS_FOR_A_FURTHER_TARGET = 256;
 
+  /** Some queue is standing if more than one request in this many takes over the target time. */
+  private static final int REQUESTS_FOR_A_LATE_ONE = 100;
+
+  private static final int FAR_TOO_WIDE = 4;
+
   private final long targetNanos;
 
   // Sums over the requests that have run lately.
   private double count;
   private double underWaySum;
   private double nanosSum;
+  private double lateCount;
 
   private long period;
 
@@ -50,15 +56,28 @@ final class AdmissionWindow {
       count *= kept;
       underWaySum *= kept;
       nanosSum *= kept;
+      lateCount *= kept;
     }
     count++;
     underWaySum += underWayCount;
     nanosSum += nowNanos - admittedNanos;
+    lateCount += nowNanos - admittedNanos > targetNanos ? 1 : 0;
   }
 
   int limit() {
     double timely = targetNanos * underWaySum / Math.max(1, nanosSum);
-    double wanted = Math.max(timely, Math.min(BATCHING_LIMIT, 2 * timely));
+    double steady = REQUESTS_FOR_A_LATE_ONE * lateCount > count ? damped(timely) : timely;
+    double wanted = Math.max(steady, Math.min(BATCHING_LIMIT, 2 * timely));
     return (int) Math.clamp(wanted, MIN_LIMIT, MIN_LIMIT + RECENT_COUNTS_IN_A_SECOND * count);
+  }
+
+  /**
+   * While a queue grows, mostly the requests that avoid it end, and while it shrinks, mostly those
+   * in it. So each change of the limit seems to call for more of the same, and it would swing. It
+   * therefore goes only a part of the way, unless it is far too wide. See journal page 522.
+   */
+  private double damped(double timely) {
+    double underWay = Math.max(1, underWaySum / count);
+    return timely < underWay / FAR_TOO_WIDE ? timely : underWay * Math.cbrt(timely / underWay);
   }
 }
