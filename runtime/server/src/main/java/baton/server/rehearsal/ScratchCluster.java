@@ -70,6 +70,8 @@ final class ScratchCluster {
           .with("maxHeldBytes", 8 << 20)
           .with("maxUncutBytes", 16 << 20)
           .with("maxUnconfirmedBytes", 8 << 20)
+          // So that its hosts are relieved at times, as a busy one is.
+          .with("minPipelinedBytes", 8 << 10)
           .with("expectedWorkers", WORKER_COUNT)
           // Its workers are cold and share their processors, so none is slow and no delay is news.
           .with("silenceMillis", 3_000)

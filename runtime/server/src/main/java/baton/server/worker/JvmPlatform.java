@@ -84,7 +84,8 @@ final class JvmPlatform implements Platform {
     }
     hostThreads.get(HostKind.FAST).execute(hostTimes::attach);
     for (CodecThread thread : CodecThread.values()) {
-      codecThreads.put(thread, newSerialExecutor("encoder"));
+      codecThreads.put(
+          thread, newSerialExecutor(thread == CodecThread.DECODER ? "decoder" : "encoder"));
     }
   }
 
@@ -148,7 +149,9 @@ final class JvmPlatform implements Platform {
     threads.execute(
         () -> {
           Runnable result = job.run();
-          engine.post(_ -> result.run());
+          if (result != Job.NO_EVENT) {
+            engine.post(_ -> result.run());
+          }
         });
   }
 

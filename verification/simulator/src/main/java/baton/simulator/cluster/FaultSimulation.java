@@ -380,7 +380,7 @@ public final class FaultSimulation {
         settings.with(
             "maxInlineBytes",
             settings.admission().maxBatchSize() <= 8 ? 100 : 0); // Or all would be inline.
-    settings = settings.with("minPipelinedBytes", 100); // So that jobs of both kinds occur.
+    settings = settings.with("minPipelinedBytes", 800); // So that jobs of both kinds occur.
     settings =
         settings
             .with("maxHeldSubmissions", 8 << random.nextInt(8))

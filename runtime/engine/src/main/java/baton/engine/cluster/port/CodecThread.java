@@ -1,7 +1,8 @@
 package baton.engine.cluster.port;
 
-/** The threads that take turns at encoding a busy host's batches, so that its own need not. */
+/** The threads that decode and encode for a busy host, so that its own need not. */
 public enum CodecThread {
-  FIRST,
-  SECOND
+  DECODER,
+  FIRST_ENCODER,
+  SECOND_ENCODER
 }

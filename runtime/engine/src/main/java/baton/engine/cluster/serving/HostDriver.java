@@ -1,48 +1,32 @@
 package baton.engine.cluster.serving;
 
-import baton.engine.cluster.port.CodecThread;
-import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Platform;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.HostKind;
 import baton.engine.run.VisitFailure;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.SchedulerCounters;
-import baton.engine.scheduler.host.BatchHost;
 import baton.engine.scheduler.host.Contention;
-import baton.engine.scheduler.host.HostDecoder;
 import baton.engine.scheduler.host.HostEncoder;
 import baton.engine.scheduler.wire.Envelope;
 import baton.engine.scheduler.wire.Topology;
 import baton.engine.waits.StageTimes;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 
 /**
- * Runs a {@link BatchHost} on a thread of its own. The worker's thread gathers its envelopes, and
- * hands them over in jobs. A small job is decoded, run and encoded on that thread, which takes one
- * wake-up. Two other threads take turns at encoding a busy host's large ones, since the busiest
- * host bounds the whole cluster. The two kinds are never under way together, so each part has one
- * thread at a time.
+ * The worker's end of a {@link HostPipeline}. It gathers a host's envelopes, hands them over in
+ * deliveries, and passes on what comes back. Only the worker's thread may call it.
+ *
+ * <p>A quiet host does all the work for a delivery on its own thread, which takes one wake-up. The
+ * busiest host bounds the whole cluster, so other threads relieve a busy one.
  */
-final class HostDriver {
+final class HostDriver implements HostPipeline.Listener {
   private static final int MAX_WAITING_COMMITS = 256;
+  private static final int MAX_RELIEVED_DELIVERIES = 16;
 
-  /** A job's results wait for its end, so it runs only a few batches. */
-  private static final int MAX_TURNS_IN_A_JOB = 4;
-
-  private static final int MAX_PIPELINED_JOBS = 6;
-
-  /**
-   * A job of this many times the least size is pipelined even if the host's thread has been idle.
-   */
-  private static final int BURST_FACTOR = 8;
-
-  /** Is told on the worker's thread what a job has produced. */
+  /** Is told on the worker's thread what the host has produced. */
   interface Results {
     void encoded(HostEncoder.Output output);
 
@@ -50,41 +34,29 @@ final class HostDriver {
   }
 
   private final Platform platform;
-  private final HostKind kind;
   private final long minPipelinedBytes;
   private final Results results;
-  private final HostDecoder decoder;
-  private final BatchHost host;
-  private final Map<CodecThread, HostEncoder> encoders = new EnumMap<>(CodecThread.class);
+  private final HostPipeline pipeline;
   private final HostLoad load;
   private final StageTimes times = new StageTimes();
   private final int sequencer;
   private final boolean isSlow;
+
   private final List<Envelope> inbox = new ArrayList<>();
   private List<Envelope> urgent = new ArrayList<>();
 
-  /** The words of manifests. They go with the next job, since they are seldom worth one. */
+  /** The words of manifests. They go with the next delivery, since they are seldom worth one. */
   private final List<Envelope> commits = new ArrayList<>();
 
-  private volatile boolean awaitsCommit;
+  private boolean awaitsCommit;
   private boolean hasTurn = true;
   private long wakeAtNanos = ActorContext.NEVER;
   private long inboxBytes;
-  private int jobCount;
-  private boolean isPipelined;
 
-  /** The host's thread reads it, so that it begins no run for a generation that has ended. */
-  private volatile boolean isClosed;
+  /** Those that no turn of the host has reported yet. */
+  private int deliveryCount;
 
-  /** By number, the events that have come back ahead of an earlier one. */
-  private final Long2ObjectOpenHashMap<Runnable> earlyEvents = new Long2ObjectOpenHashMap<>();
-
-  private long nextEventNumber;
-
-  // Only the host's thread uses these.
-  private long eventCount;
-  private CodecThread nextEncoder = CodecThread.FIRST;
-  private boolean hasFailed;
+  private boolean isRelieved;
 
   HostDriver(
       ActorContext context,
@@ -96,16 +68,11 @@ final class HostDriver {
       Results results) {
     this.minPipelinedBytes = minPipelinedBytes;
     this.platform = platform;
-    this.kind = kind;
+    this.results = results;
     sequencer = context.topology().sequencer();
     isSlow = context.topology().isSlowHost(address);
-    this.results = results;
     load = new HostLoad(platform.monotonicNanos());
-    decoder = new HostDecoder(context);
-    host = new BatchHost(context, address, marker);
-    for (CodecThread each : CodecThread.values()) {
-      encoders.put(each, new HostEncoder(context, address));
-    }
+    pipeline = new HostPipeline(context, address, platform, kind, marker, this);
   }
 
   void receive(Envelope envelope) {
@@ -122,45 +89,40 @@ final class HostDriver {
   }
 
   /**
-   * Lets one more job take all that has come. Other jobs take only what is hurried or from the
+   * Lets one more delivery take all that has come. Others take only what is hurried or from the
    * sequencer.
    */
   void beginTurn() {
     hasTurn = true;
   }
 
-  /** Starts a job if one is due, and returns when to be called again at the latest. */
+  /** Makes a delivery if one is due, and returns when to be called again at the latest. */
   long advance(long nowNanos, boolean allowsHeavy) {
     boolean takesAll = hasTurn && !inbox.isEmpty();
     boolean isDue =
         takesAll
             || !urgent.isEmpty()
             || commits.size() > (awaitsCommit ? 0 : MAX_WAITING_COMMITS)
-            || (jobCount == 0 && wakeAtNanos <= nowNanos);
-    if (isDue && jobCount < (isPipelined ? MAX_PIPELINED_JOBS : 1)) {
+            || (deliveryCount == 0 && wakeAtNanos <= nowNanos);
+    if (isDue && deliveryCount < (isRelieved ? MAX_RELIEVED_DELIVERIES : 1)) {
       List<Envelope> envelopes = takeUrgent();
       if (takesAll) {
-        isPipelined =
-            jobCount > 0
-                || inboxBytes / (load.isBusy(nowNanos) ? 1 : BURST_FACTOR) >= minPipelinedBytes;
+        // The decoder has state, so it changes threads only while it has no delivery.
+        isRelieved = deliveryCount > 0 || (!isSlow && needsRelief(nowNanos));
         envelopes.addAll(inbox);
         inbox.clear();
         inboxBytes = 0;
         hasTurn = false;
       }
-      jobCount++;
-      if (isPipelined) {
-        platform.host(kind, () -> run(envelopes, nowNanos, allowsHeavy, true, platform::convert));
-      } else {
-        startOnHost(envelopes, nowNanos, allowsHeavy);
-      }
+      deliveryCount++;
+      pipeline.deliver(new HostPipeline.Delivery(envelopes, nowNanos, allowsHeavy, isRelieved));
     }
-    return jobCount > 0 ? ActorContext.NEVER : wakeAtNanos;
+    return deliveryCount > 0 ? ActorContext.NEVER : wakeAtNanos;
   }
 
-  /** While a job is under way, they may lag a little. */
+  /** While the host works, they may lag a little. */
   SchedulerCounters counters() {
-    return host.counters();
+    return pipeline.counters();
   }
 
   void addCountersTo(Map<String, Long> totals) {
@@ -169,11 +131,35 @@ final class HostDriver {
   }
 
   Contention.Report contention() {
-    return host.contention();
+    return pipeline.contention();
   }
 
   void close() {
-    isClosed = true;
+    pipeline.close();
+  }
+
+  @Override
+  public void sealed(List<Envelope> seals) {
+    results.encoded(new HostEncoder.Output(seals, List.of()));
+  }
+
+  @Override
+  public void turnEnded(HostPipeline.Turn turn, HostEncoder.Output output) {
+    deliveryCount -= turn.deliveryCount();
+    wakeAtNanos = turn.wakeAtNanos();
+    awaitsCommit = turn.awaitsCommit();
+    load.worked(turn.workedNanos());
+    turn.closed().forEach(batch -> batch.noteWaitsIn(times, platform.monotonicNanos()));
+    results.encoded(output);
+  }
+
+  @Override
+  public void failed(VisitFailure failure) {
+    results.failed(failure);
+  }
+
+  private boolean needsRelief(long nowNanos) {
+    return load.isBusy(nowNanos) || inboxBytes >= minPipelinedBytes;
   }
 
   private List<Envelope> takeUrgent() {
@@ -182,116 +168,5 @@ final class HostDriver {
     envelopes.addAll(commits);
     commits.clear();
     return envelopes;
-  }
-
-  private void startOnHost(List<Envelope> envelopes, long nowNanos, boolean allowsHeavy) {
-    platform.host(
-        kind,
-        () -> {
-          List<Runnable> events = new ArrayList<>();
-          Runnable end =
-              run(envelopes, nowNanos, allowsHeavy, false, (_, job) -> events.add(job.run()));
-          events.add(end);
-          return () -> events.forEach(Runnable::run);
-        });
-  }
-
-  /**
-   * Runs on the host's thread. It gives {@code encoding} jobs to run, the last of which ends this
-   * one, and returns an event that reports any failure.
-   */
-  private Runnable run(
-      List<Envelope> envelopes,
-      long nowNanos,
-      boolean allowsHeavy,
-      boolean isRelieved,
-      BiConsumer<CodecThread, Job> encoding) {
-    if (hasFailed) {
-      return () -> {};
-    }
-    try {
-      long startNanos = platform.monotonicNanos();
-      host.allowHeavyRequests(allowsHeavy);
-      host.setClock(nowNanos);
-      host.receive(decoder.decode(envelopes));
-      envelopes.clear();
-      boolean isDue = true;
-      for (int turn = 0; !isClosed && isDue && turn < MAX_TURNS_IN_A_JOB; turn++) {
-        // A lease that counted from before a long wait or run would be over as it began.
-        long turnNanos = Math.max(nowNanos, platform.monotonicNanos());
-        BatchHost.Output output = host.advance(turnNanos);
-        awaitsCommit = host.awaitsCommit();
-        HostEncoder encoder = encoders.get(nextEncoder);
-        encoding.accept(nextEncoder, inTurn(() -> encode(encoder, output)));
-        if (isRelieved && !output.closed().isEmpty()) {
-          nextEncoder = nextEncoder == CodecThread.FIRST ? CodecThread.SECOND : CodecThread.FIRST;
-        }
-        isDue = output.wakeAtNanos() <= turnNanos;
-        if (isSlow && !(output.closed().isEmpty() && output.envelopes().isEmpty())) {
-          break; // Or they would wait for a long run.
-        }
-      }
-      long workedNanos = platform.monotonicNanos() - startNanos;
-      encoding.accept(nextEncoder, inTurn(() -> () -> endJob(workedNanos)));
-      return () -> {};
-    } catch (VisitFailure failure) {
-      hasFailed = true;
-      return reportOf(failure);
-    }
-  }
-
-  private void endJob(long workedNanos) {
-    jobCount--;
-    load.worked(workedNanos);
-  }
-
-  /**
-   * A platform may run the events of jobs in any order, but a host's envelopes must keep theirs.
-   */
-  private Job inTurn(Job job) {
-    long number = eventCount++;
-    return () -> {
-      Runnable event = job.run();
-      return () -> {
-        earlyEvents.put(number, event);
-        while (earlyEvents.remove(nextEventNumber) instanceof Runnable next) {
-          nextEventNumber++;
-          next.run();
-        }
-      };
-    };
-  }
-
-  private Runnable encode(HostEncoder encoder, BatchHost.Output output) {
-    HostEncoder.Output encoded;
-    try {
-      encoded = encoder.encode(output);
-    } catch (VisitFailure failure) {
-      return reportOf(failure);
-    }
-    long nextNanos = output.wakeAtNanos();
-    return unlessClosed(
-        () -> {
-          wakeAtNanos = nextNanos;
-          output.closed().forEach(batch -> batch.noteWaitsIn(times, platform.monotonicNanos()));
-          results.encoded(encoded);
-        });
-  }
-
-  /** Nothing that follows it may leave, since some of the host's envelopes are lost. */
-  private Runnable reportOf(VisitFailure failure) {
-    return unlessClosed(
-        () -> {
-          close();
-          results.failed(failure);
-        });
-  }
-
-  private Runnable unlessClosed(Runnable event) {
-    return () -> {
-      if (!isClosed) {
-        event.run();
-      }
-    };
   }
 }

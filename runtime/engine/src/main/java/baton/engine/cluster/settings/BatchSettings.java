@@ -15,7 +15,8 @@ import baton.steps.Range;
  * @param maxInlineBytes a batch of at most this size is logged in its manifest, with one append
  *     instead of two.
  * @param maxManifestInputBytes the leader appends the small batches that exceed this in a manifest.
- * @param minPipelinedBytes when this much comes for a busy host at once, other threads encode it.
+ * @param minPipelinedBytes other threads decode and encode for a busy host, and for any that gets
+ *     this much at once.
  * @param hedgeMillis a batch that the log has not taken after this long, and far longer than usual,
  *     is sent twice.
  * @param commitByMajority commits manifests through spools, so that one slow or dead log node
@@ -49,7 +50,7 @@ public record BatchSettings(
           /* maxUnsnapshotted= */ 2_000_000,
           /* maxInlineBytes= */ 32 << 10,
           /* maxManifestInputBytes= */ 400 << 10,
-          /* minPipelinedBytes= */ 32 << 10,
+          /* minPipelinedBytes= */ 256 << 10,
           /* hedgeMillis= */ 75,
           /* commitByMajority= */ true,
           /* keepRepliesSeconds= */ 0,

@@ -105,6 +105,18 @@ public final class BatchHost {
         runner.takeClosed(), parts.outbox.take(), runner.hasWork() ? nowNanos : wakeAtNanos);
   }
 
+  /** Whether {@link #advance} would run a batch, or save for a snapshot. */
+  public boolean hasWork() {
+    return runner.hasWork();
+  }
+
+  /** Asks for the positions of what has come, and returns only those envelopes. */
+  public List<Envelope> seal(long nowNanos) {
+    parts.nowNanos = nowNanos;
+    var _ = sealer.sealQueued();
+    return parts.outbox.takeSeals();
+  }
+
   /** While not allowed, requests that could fill the heap are handed back to their clients. */
   public void allowHeavyRequests(boolean allowed) {
     parts.run.allowHeavy(allowed || !parts.isSlow);

@@ -5,7 +5,7 @@
  * the positions, the {@code BatchRunner} uses them, and {@code HostRun} runs one request. {@code
  * RunEndings} acts on the verdict, and {@code Escalation} on repeated strikes. {@code Residents}
  * borrows and returns the objects. {@code HostDecoder} and {@code HostEncoder} do the work before
- * and after that, and the encoder may have other threads.
+ * and after that, and may have other threads.
  *
  * <p>A host <em>seals</em> a batch by fixing its members, and then asks for their positions. A
  * request that misses an object is struck alone. It <em>pins</em> what it needs, which only an

@@ -76,18 +76,28 @@ public final class ActorOutbox {
     envelopes.addAll(full);
     full.clear();
     for (int i = 0; i < addressees.size(); i++) {
-      int to = addressees.getInt(i);
-      envelopes.add(
-          new Envelope(self, to, ByteSlice.of(buffers[to].toByteArray()), hurried.contains(to)));
-      if (buffers[to].clear().array().length > maxIdleBytes) {
-        buffers[to] = null;
-      }
+      envelopes.add(envelopeFor(addressees.getInt(i)));
     }
     addressees.clear();
     hurried.clear();
     envelopes.addAll(broadcasts);
     broadcasts.clear();
     return envelopes;
+  }
+
+  /** Returns only what is for the sequencer, which need not follow the messages to others. */
+  public List<Envelope> takeSeals() {
+    int to = topology.sequencer();
+    return addressees.rem(to) ? List.of(envelopeFor(to)) : List.of();
+  }
+
+  private Envelope envelopeFor(int to) {
+    Envelope envelope =
+        new Envelope(self, to, ByteSlice.of(buffers[to].toByteArray()), hurried.contains(to));
+    if (buffers[to].clear().array().length > maxIdleBytes) {
+      buffers[to] = null;
+    }
+    return envelope;
   }
 
   private ByteWriter bufferFor(int to) {

@@ -7,6 +7,7 @@ import baton.compiler.application.ApplicationReader;
 import baton.conformance.schedule.PlainAndCompiled;
 import baton.conformance.schedule.SerialRun;
 import baton.engine.batch.IdRules;
+import baton.engine.cluster.port.CodecThread;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Platform;
 import baton.engine.run.CrashMarker;
@@ -29,7 +30,9 @@ import baton.steps.program.Program;
 import baton.testkit.Call;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +71,11 @@ class HostDriverTest implements HostDriver.Results {
   /** How long each job waits for its thread. */
   private long waitNanos;
 
+  /** How far the clock moves each time that it is read. */
+  private long stepNanos;
+
+  private final Set<CodecThread> codecThreads = EnumSet.noneOf(CodecThread.class);
+
   /** Or each change of generation would put one more run of it ahead of the one that counts. */
   @ParameterizedTest
   @CsvSource({"false, 1", "true, 0"})
@@ -81,7 +89,9 @@ class HostDriverTest implements HostDriver.Results {
     }
 
     assertThat(jobs).isNotEmpty();
-    jobs.forEach(job -> job.run().run());
+    while (!jobs.isEmpty()) {
+      jobs.removeFirst().run().run();
+    }
     assertThat(driver.counters().get(SchedulerCounter.VISITS)).isEqualTo(runCount);
   }
 
@@ -181,6 +191,55 @@ class HostDriverTest implements HostDriver.Results {
     assertThat(sent).containsExactly("Seal", "Seal");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "50_000_000, true"})
+  void otherThreadsDecodeAndEncodeEvenSmallDeliveriesForABusyHost(long nanos, boolean isRelieved) {
+    HostDriver driver = driverOf(topology.host(0), HostKind.FAST, Long.MAX_VALUE);
+    stepNanos = nanos;
+    for (int age = 1; age <= 3; age++) {
+      driver.receive(toHost(0, read(age, 1)));
+      takeTurn(driver);
+    }
+    driver.receive(toHost(topology.sequencer(), placed(0)));
+    takeTurn(driver);
+
+    assertThat(sent).contains("1 ran at 0");
+    assertThat(codecThreads)
+        .isEqualTo(isRelieved ? Set.of(CodecThread.DECODER, CodecThread.FIRST_ENCODER) : Set.of());
+  }
+
+  @Test
+  void whatHasComeAsksForItsPositionsBeforeTheNextBatchRuns() {
+    HostDriver driver = driverOf(topology.host(0), HostKind.FAST, Long.MAX_VALUE);
+    driver.receive(toHost(0, read(1, 1)));
+    takeTurn(driver);
+    driver.receive(toHost(topology.sequencer(), placed(0)));
+    driver.receive(toHost(0, read(2, 1)));
+    nowNanos += 100_000_000;
+    driver.beginTurn();
+    driver.advance(nowNanos, true);
+    jobs.removeFirst().run().run();
+
+    assertThat(sent).containsExactly("Seal", "Seal");
+    assertThat(driver.counters().get(SchedulerCounter.VISITS)).isZero();
+  }
+
+  @Test
+  void aHostRunsEveryBatchThatHasItsPositionsWithoutAFurtherDelivery() {
+    HostDriver driver = driverOf(topology.host(0), HostKind.FAST, Long.MAX_VALUE);
+    int count = 20;
+    for (int age = 1; age <= count; age++) {
+      driver.receive(toHost(0, read(age, 1)));
+      takeTurn(driver);
+    }
+    for (int number = 0; number < count / 2; number++) {
+      driver.receive(toHost(topology.sequencer(), placed(number)));
+    }
+    takeTurn(driver);
+
+    assertThat(driver.counters().get(SchedulerCounter.VISITS)).isEqualTo(count / 2);
+  }
+
   /** Runs the jobs in order, and their events in the opposite one. */
   private void takeTurn(HostDriver driver) {
     nowNanos += 100_000_000;
@@ -223,10 +282,15 @@ class HostDriverTest implements HostDriver.Results {
         Proxy.newProxyInstance(
             Platform.class.getClassLoader(),
             new Class<?>[] {Platform.class},
-            (_, method, arguments) ->
-                method.getName().equals("monotonicNanos")
-                    ? (Object) (nowNanos + waitNanos)
-                    : jobs.add((Job) arguments[1]));
+            (_, method, arguments) -> {
+              if (method.getName().equals("monotonicNanos")) {
+                waitNanos += stepNanos;
+                return nowNanos + waitNanos;
+              } else if (arguments[0] instanceof CodecThread thread) {
+                codecThreads.add(thread);
+              }
+              return jobs.add((Job) arguments[1]);
+            });
   }
 
   @Override
