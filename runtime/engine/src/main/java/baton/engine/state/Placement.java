@@ -40,7 +40,11 @@ public final class Placement {
   }
 
   public int ownerOf(String key) {
-    int bit = partitioner.partitionOf(key) << widthBits;
+    return ownerOfPartition(partitioner.partitionOf(key));
+  }
+
+  public int ownerOfPartition(int partition) {
+    int bit = partition << widthBits;
     return (int) (owners[bit / Long.SIZE] >>> bit & ((1L << (1 << widthBits)) - 1));
   }
 }

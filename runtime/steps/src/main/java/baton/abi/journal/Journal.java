@@ -326,8 +326,10 @@ public final class Journal implements Undo {
 
   /** Drops the entries and nothing else, for a journal that only collects them. */
   public void forget() {
-    Arrays.fill(targets, 0, size, null);
-    Arrays.fill(references, 0, size, null);
+    for (int entry = 0; entry < size; entry++) {
+      targets[entry] = null;
+      references[entry] = null;
+    }
     size = 0;
   }
 

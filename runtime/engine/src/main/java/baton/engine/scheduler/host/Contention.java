@@ -47,6 +47,9 @@ public final class Contention {
   private String heavyWorkflow = "";
   private long heavyEndNanos = Long.MIN_VALUE;
 
+  private HostedSlot lastNamed;
+  private String lastName;
+
   private int mostAttempts;
   private long longestDeferralNanos;
   private volatile Report report = new Report(List.of(), Map.of(), 0, 0);
@@ -117,8 +120,17 @@ public final class Contention {
         millis,
         parcel.attemptCount,
         isHeavy,
-        object == null || !isEntity(object) ? "" : object.type.name() + "/" + object.key,
+        object == null || !isEntity(object) ? "" : nameOf(object),
         behind);
+  }
+
+  /** All the requests of a long queue have waited for one object. */
+  private String nameOf(HostedSlot object) {
+    if (object != lastNamed) {
+      lastNamed = object;
+      lastName = object.type.name() + "/" + object.key;
+    }
+    return lastName;
   }
 
   /** The record of a request ID has no class. */

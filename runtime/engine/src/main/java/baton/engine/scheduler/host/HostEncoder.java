@@ -27,6 +27,7 @@ public final class HostEncoder {
   private final KeyTypes types;
   private final ActorOutbox outbox;
   private final StepExecutor executor;
+  private final EncoderPrefetcher prefetcher = new EncoderPrefetcher();
   private final ByteWriter inputBuffer = new ByteWriter();
   private final ByteWriter scratch = new ByteWriter();
 
@@ -53,7 +54,13 @@ public final class HostEncoder {
       HostedSlot resident = batch.keys.get(i);
       input.addKey(resident.type, resident.key, batch.writtenKeys.get(i));
     }
-    for (Parcel parcel : batch.finished) {
+    List<Parcel> finished = batch.finished;
+    for (int i = 0; i < finished.size(); i++) {
+      if (i % EncoderPrefetcher.REQUESTS_IN_A_GROUP == 0) {
+        int end = Math.min(finished.size(), i + EncoderPrefetcher.REQUESTS_IN_A_GROUP);
+        prefetcher.beforeEncoding(finished.subList(i, end));
+      }
+      Parcel parcel = finished.get(i);
       if (parcel.isLogged) {
         input.addCall((Submission.Call) parcel.join.submission(), parcel.reply, parcel.isImposed);
       }

@@ -33,6 +33,10 @@ final class HostPrefetcher {
   }
 
   void beforeAdmitting(List<Parcel> parcels) {
+    long sum = 0;
+    for (int i = 0; i < parcels.size(); i++) {
+      sum += parcels.get(i).rank + parcels.get(i).arrivedAtSeal + parcels.get(i).join.age();
+    }
     String lastKey = null;
     for (int i = 0; i < parcels.size(); i++) {
       List<Need> needs = parcels.get(i).join.needs();
@@ -41,7 +45,6 @@ final class HostPrefetcher {
         residents.add(SlotTable.hashOf(needs.getFirst().type(), lastKey));
       }
     }
-    long sum = 0;
     for (HostedSlot slot : residents.run()) {
       sum += slot.residence.expectedSweeps + slot.residence.recallAge;
     }
@@ -72,8 +75,10 @@ final class HostPrefetcher {
     }
     for (int i = 0; i < parcels.size(); i++) {
       ActorMessage.Join join = parcels.get(i).join;
+      sum += parcels.get(i).firstKey instanceof Need first && first.writes() ? 1 : 0;
       if (join.submission() instanceof Submission.Call call) {
         arrays.add(call.call());
+        sum += call.requestId().length();
       }
       if (join.luggage() instanceof PackedLoans packed && packed.bytes() instanceof byte[] bytes) {
         arrays.add(bytes);
@@ -83,12 +88,16 @@ final class HostPrefetcher {
       sum += arrays.get(i).length;
     }
     for (int i = 0; i < arrays.size(); i++) {
-      byte[] bytes = arrays.get(i);
-      int last = bytes.length - 1;
-      sum += last < 0 ? 0 : bytes[last / 3] + bytes[last - last / 3] + bytes[last];
+      sum += touch(arrays.get(i));
     }
     arrays.clear();
     return sum;
+  }
+
+  /** Reads each cache line of a short array. The result is of no other use. */
+  static int touch(byte[] bytes) {
+    int last = bytes.length - 1;
+    return last < 0 ? 0 : bytes[last / 3] + bytes[last - last / 3] + bytes[last];
   }
 
   /** The slots are anchors, to which it adds the residents that last followed them. */

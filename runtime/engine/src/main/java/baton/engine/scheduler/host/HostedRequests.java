@@ -41,6 +41,9 @@ final class HostedRequests {
   /** On a slow host, those that it has not taken on yet. They have no luggage and no pins. */
   private final ArrayDeque<Parcel> backlog = new ArrayDeque<>();
 
+  /** Null, or what the last request needed. On the busiest host, so will the next. */
+  private HostedSlot lastFound;
+
   private int activeCount;
   private long countedPinCount;
 
@@ -113,8 +116,9 @@ final class HostedRequests {
 
   /** Returns null unless it is here, and otherwise lets it stay for the request. */
   private HostedSlot residentFor(Need need) {
-    if (residents.find(need.type(), need.key()) instanceof HostedSlot slot
+    if (residents.find(need.type(), need.key(), lastFound) instanceof HostedSlot slot
         && slot.allows(need.writes())) {
+      lastFound = slot;
       slot.residence.expectedSweeps = Math.max(slot.residence.expectedSweeps, 1);
       return slot;
     }

@@ -5,10 +5,10 @@ import static baton.engine.scheduler.common.Invariants.require;
 import baton.engine.scheduler.wire.ActorCodec;
 import baton.engine.scheduler.wire.ActorMessage;
 import baton.engine.scheduler.wire.Need;
-import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.ByteSlice;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -20,15 +20,15 @@ import java.util.List;
  * <p>Each method returns the request if that part was its last, and otherwise null.
  */
 final class JoinAssembler {
-  // Which of the used buffers are kept for later requests.
-  private static final int MAX_SPARE_COUNT = 512;
-  private static final int MAX_SPARE_BYTES = 1 << 10;
+  private static final byte[] NO_LUGGAGE = {};
 
+  /** They are not reused, since a new one costs less than one that has left the cache. */
   private static final class Parts {
     /** A copy, since a view would keep a whole peer message in memory while an owner is slow. */
-    final ByteWriter luggage = new ByteWriter();
+    byte[] luggage = NO_LUGGAGE;
 
-    final List<Need> withheld = new ArrayList<>();
+    /** Null if there are none. */
+    List<Need> withheld;
 
     /** Null until it is announced. */
     ActorMessage.Join join;
@@ -39,7 +39,6 @@ final class JoinAssembler {
 
   private final ActorCodec codec;
   private final Long2ObjectOpenHashMap<Parts> byAge = new Long2ObjectOpenHashMap<>();
-  private final ArrayDeque<Parts> spares = new ArrayDeque<>();
 
   JoinAssembler(ActorCodec codec) {
     this.codec = codec;
@@ -52,14 +51,19 @@ final class JoinAssembler {
     return count(parts, announced.partCount());
   }
 
+  /** A prediction has few keys, so the luggage is copied only a few times. */
   ActorMessage.Join add(ActorMessage.Forwarded forwarded) {
     Parts parts = partsOf(forwarded.age());
-    forwarded.loan().appendTo(parts.luggage);
+    ByteSlice loan = forwarded.loan();
+    int end = parts.luggage.length;
+    parts.luggage = Arrays.copyOf(parts.luggage, end + loan.length());
+    System.arraycopy(loan.array(), loan.offset(), parts.luggage, end, loan.length());
     return count(parts, -1);
   }
 
   ActorMessage.Join add(ActorMessage.Withheld withheld) {
     Parts parts = partsOf(withheld.age());
+    parts.withheld = parts.withheld == null ? new ArrayList<>() : parts.withheld;
     parts.withheld.add(withheld.need());
     return count(parts, -1);
   }
@@ -67,7 +71,7 @@ final class JoinAssembler {
   private Parts partsOf(long age) {
     Parts parts = byAge.get(age);
     if (parts == null) {
-      parts = spares.isEmpty() ? new Parts() : spares.pop();
+      parts = new Parts();
       byAge.put(age, parts);
     }
     return parts;
@@ -80,30 +84,19 @@ final class JoinAssembler {
     }
     require(parts.missingCount == 0, "each owner answers once", parts.join);
     ActorMessage.Join join = parts.join;
+    byAge.remove(join.age());
     List<Need> needs = join.needs();
-    if (!parts.withheld.isEmpty()) {
+    if (parts.withheld != null) {
       needs = new ArrayList<>(needs);
       needs.addAll(parts.withheld);
     }
-    ActorMessage.Join whole =
-        new ActorMessage.Join(
-            join.age(),
-            join.submission(),
-            join.fingerprint(),
-            join.isRouted(),
-            join.moves(),
-            codec.packedLuggage(parts.luggage.toByteArray()),
-            needs);
-    release(byAge.remove(join.age()));
-    return whole;
-  }
-
-  private void release(Parts parts) {
-    if (spares.size() < MAX_SPARE_COUNT && parts.luggage.array().length <= MAX_SPARE_BYTES) {
-      parts.luggage.clear();
-      parts.withheld.clear();
-      parts.join = null;
-      spares.push(parts);
-    }
+    return new ActorMessage.Join(
+        join.age(),
+        join.submission(),
+        join.fingerprint(),
+        join.isRouted(),
+        join.moves(),
+        codec.packedLuggage(parts.luggage),
+        needs);
   }
 }

@@ -174,8 +174,9 @@ public final class OwnerInbox {
   }
 
   private Home want(EntityType type, String key) {
-    require(context.topology().ownerOf(key) == self, "a key is asked of its owner", key);
     Home home = homes.newHome(type, key);
+    int owner = context.topology().shards().ownerOfPartition(home.storedKey.partition());
+    require(owner == self, "a key is asked of its owner", key);
     wanted.add(home);
     if (!context.types().isRecord(type)) {
       heatPlaces.add(heat.placeOf(home));

@@ -14,6 +14,7 @@ import baton.steps.bytes.ByteSlice;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -75,11 +76,63 @@ public final class ActorCodec {
 
   private final KeyTypes types;
 
+  // The needs of an earlier join, and their bytes. So only one thread at a time may read messages.
+  private List<Need> lastNeeds = List.of();
+  private byte[] lastNeedsBytes = {0};
+
   public ActorCodec(KeyTypes types) {
     this.types = types;
   }
 
+  /**
+   * A predicted request takes only these five kinds. The JIT compiler tests a switch's classes in
+   * turn, and inlines little into a long method, so they have a short one.
+   */
   public static void write(ByteWriter out, ActorMessage message) {
+    switch (message) {
+      case ActorMessage.Forward m -> writeForward(out, m);
+      case ActorMessage.Forwarded m -> writeForwarded(out, m);
+      case ActorMessage.Returned m -> writeReturned(out, m);
+      case ActorMessage.Announced m -> writeAnnounced(out, m);
+      case ActorMessage.Result m -> writeResult(out, m);
+      default -> writeOther(out, message);
+    }
+  }
+
+  private static void writeForward(ByteWriter out, ActorMessage.Forward m) {
+    out.writeByte(FORWARD)
+        .writeUnsigned(m.age())
+        .writeUnsigned(m.host())
+        .writeUnsigned(m.type().number())
+        .writeString(m.key())
+        .writeBoolean(m.writes());
+  }
+
+  private static void writeForwarded(ByteWriter out, ActorMessage.Forwarded m) {
+    m.loan().writeTo(out.writeByte(FORWARDED).writeUnsigned(m.age()));
+  }
+
+  private static void writeReturned(ByteWriter out, ActorMessage.Returned m) {
+    out.writeByte(RETURNED)
+        .writeUnsigned(m.handle())
+        .writeBoolean(m.isCopy())
+        .writeSigned(m.used());
+    writeOptional(out, m.version(), ActorCodec::writeVersion);
+  }
+
+  private static void writeAnnounced(ByteWriter out, ActorMessage.Announced m) {
+    writeJoin(out.writeByte(ANNOUNCED).writeUnsigned(m.partCount()), m.join());
+  }
+
+  private static void writeResult(ByteWriter out, ActorMessage.Result m) {
+    out.writeByte(RESULT).writeUnsigned(m.age()).writeUnsigned(m.batchPosition());
+    writeOptional(out, m.reply(), RequestRecord::writeReply);
+    m.log().writeTo(out);
+    out.writeSigned(m.usefulClasses()).writeUnsigned(m.host()).writeUnsigned(m.moves());
+    writeOptional(out, m.hostWait(), HostWait::write);
+  }
+
+  private static void writeOther(ByteWriter out, ActorMessage message) {
     switch (message) {
       case ActorMessage.Start m -> {
         out.writeByte(START);
@@ -162,13 +215,6 @@ public final class ActorCodec {
         out.writeByte(SAVED).writeUnsigned(m.handle());
         writeVersion(out, m.version());
       }
-      case ActorMessage.Returned m -> {
-        out.writeByte(RETURNED)
-            .writeUnsigned(m.handle())
-            .writeBoolean(m.isCopy())
-            .writeSigned(m.used());
-        writeOptional(out, m.version(), ActorCodec::writeVersion);
-      }
       case ActorMessage.Barrier m ->
           out.writeByte(BARRIER).writeUnsigned(m.epoch()).writeUnsigned(m.count());
       case ActorMessage.Arrived m -> {
@@ -197,25 +243,7 @@ public final class ActorCodec {
             .writeBoolean(m.isLasting());
         writeOptional(out, m.stale(), ValueSlot::writeStored);
       }
-      case ActorMessage.Result m -> {
-        out.writeByte(RESULT).writeUnsigned(m.age()).writeUnsigned(m.batchPosition());
-        writeOptional(out, m.reply(), RequestRecord::writeReply);
-        m.log().writeTo(out);
-        out.writeSigned(m.usefulClasses()).writeUnsigned(m.host()).writeUnsigned(m.moves());
-        writeOptional(out, m.hostWait(), HostWait::write);
-      }
       case ActorMessage.Join m -> writeJoin(out.writeByte(JOIN), m);
-      case ActorMessage.Announced m ->
-          writeJoin(out.writeByte(ANNOUNCED).writeUnsigned(m.partCount()), m.join());
-      case ActorMessage.Forward m ->
-          out.writeByte(FORWARD)
-              .writeUnsigned(m.age())
-              .writeUnsigned(m.host())
-              .writeUnsigned(m.type().number())
-              .writeString(m.key())
-              .writeBoolean(m.writes());
-      case ActorMessage.Forwarded m ->
-          m.loan().writeTo(out.writeByte(FORWARDED).writeUnsigned(m.age()));
       case ActorMessage.Withheld m ->
           writeNeed(out.writeByte(WITHHELD).writeUnsigned(m.age()), m.need());
       case ActorMessage.Granted m -> {
@@ -260,6 +288,12 @@ public final class ActorCodec {
         writePositions(
             out.writeUnsigned(m.orderedCount()).writeUnsigned(m.sealerCount()), m.batchPositions());
       }
+      case ActorMessage.Forward _,
+          ActorMessage.Forwarded _,
+          ActorMessage.Returned _,
+          ActorMessage.Announced _,
+          ActorMessage.Result _ ->
+          write(out, message);
     }
   }
 
@@ -316,8 +350,37 @@ public final class ActorCodec {
     ValueSlot.writeStored(out, loan.stored());
   }
 
+  /** It is split as {@link #write} is. */
   public ActorMessage read(ByteReader in) {
-    return switch (in.readByte()) {
+    int kind = in.readByte();
+    return switch (kind) {
+      case FORWARD ->
+          new ActorMessage.Forward(
+              in.readUnsigned(), readInt(in), readType(in), in.readString(), in.readBoolean());
+      case FORWARDED -> new ActorMessage.Forwarded(in.readUnsigned(), ByteSlice.readFrom(in));
+      case RETURNED ->
+          new ActorMessage.Returned(
+              readInt(in),
+              in.readBoolean(),
+              in.readSigned(),
+              in.readBoolean() ? readVersion(in) : null);
+      case ANNOUNCED -> new ActorMessage.Announced(readInt(in), readJoin(in));
+      case RESULT ->
+          new ActorMessage.Result(
+              in.readUnsigned(),
+              in.readUnsigned(),
+              in.readBoolean() ? RequestRecord.readReply(in) : null,
+              RequestLog.readFrom(in),
+              in.readSigned(),
+              readInt(in),
+              readInt(in),
+              in.readBoolean() ? HostWait.readFrom(in) : null);
+      default -> readOther(kind, in);
+    };
+  }
+
+  private ActorMessage readOther(int kind, ByteReader in) {
+    return switch (kind) {
       case START -> new ActorMessage.Start(readTicket(in), readSubmission(in), in.readBoolean());
       case VISIT -> {
         Ticket ticket = readTicket(in);
@@ -370,12 +433,6 @@ public final class ActorCodec {
       case HURRY -> new ActorMessage.Hurry();
       case MOVED -> new ActorMessage.Moved(readInt(in));
       case SAVED -> new ActorMessage.Saved(readInt(in), readVersion(in));
-      case RETURNED ->
-          new ActorMessage.Returned(
-              readInt(in),
-              in.readBoolean(),
-              in.readSigned(),
-              in.readBoolean() ? readVersion(in) : null);
       case BARRIER -> readBarrier(in);
       case ARRIVED ->
           new ActorMessage.Arrived(
@@ -392,22 +449,7 @@ public final class ActorCodec {
               in.readBoolean(),
               in.readBoolean(),
               in.readBoolean() ? ValueSlot.readStored(in) : null);
-      case RESULT ->
-          new ActorMessage.Result(
-              in.readUnsigned(),
-              in.readUnsigned(),
-              in.readBoolean() ? RequestRecord.readReply(in) : null,
-              RequestLog.readFrom(in),
-              in.readSigned(),
-              readInt(in),
-              readInt(in),
-              in.readBoolean() ? HostWait.readFrom(in) : null);
       case JOIN -> readJoin(in);
-      case ANNOUNCED -> new ActorMessage.Announced(readInt(in), readJoin(in));
-      case FORWARD ->
-          new ActorMessage.Forward(
-              in.readUnsigned(), readInt(in), readType(in), in.readString(), in.readBoolean());
-      case FORWARDED -> new ActorMessage.Forwarded(in.readUnsigned(), ByteSlice.readFrom(in));
       case WITHHELD -> new ActorMessage.Withheld(in.readUnsigned(), readNeed(in));
       case GRANTED ->
           new ActorMessage.Granted(readLoan(in), in.readBoolean(), in.readBoolean(), readInt(in));
@@ -448,9 +490,23 @@ public final class ActorCodec {
     long fingerprint = in.readLong();
     boolean isRouted = in.readBoolean();
     int moves = readInt(in);
-    List<Need> needs = readList(in, this::readNeed);
+    List<Need> needs = readNeeds(in);
     List<Loan> luggage = in.skipIf(0) ? List.of() : packedLuggage(in.readBytes());
     return new ActorMessage.Join(age, submission, fingerprint, isRouted, moves, luggage, needs);
+  }
+
+  /** The requests for the busiest host all name one object, and so share one list. */
+  private List<Need> readNeeds(ByteReader in) {
+    if (!in.skipIf(lastNeedsBytes)) {
+      int start = in.position();
+      List<Need> needs = List.copyOf(readList(in, this::readNeed));
+      if (needs.size() != 1) {
+        return needs;
+      }
+      lastNeeds = needs;
+      lastNeedsBytes = Arrays.copyOfRange(in.array(), start, in.position());
+    }
+    return lastNeeds;
   }
 
   List<Loan> readLuggage(ByteReader in) {
