@@ -30,6 +30,19 @@ A worker with `--oidc-issuer` and `--oidc-audience` takes the issuer's token as 
 - The origin predicts a request's keys from the texts of its call. The subject was not among them, although it is the usual key of the buyer. So every such call was scouted.
 - Each call decoded its token and compared it with every call token twice. A remembered token now costs one look-up.
 
+## The rate
+
+A signature costs more than a call, so a worker remembers up to 64 MB of verified tokens. `java journal/prototypes/SignedInRate.java 10000 16 5` sends single calls of 10,000 users with RS256 tokens to `baton dev`, and the same calls with a call token, in turn.
+On two cores of a busy host, which the sender shared:
+
+| round | call token | signed in |
+| --- | --- | --- |
+| 1 | 33,100 a second, 46 µs of the worker's CPU each | 39,000, 37 µs |
+| 2 | 32,800, 36 µs | 37,600, 39 µs |
+| 3 | 35,800, 41 µs | 34,400, 43 µs |
+
+So they differ by less than the noise. The first five seconds, in which each token was verified by cold code, had 62% of the other rate. More users than fit, some 60,000 on one worker, were not timed.
+
 ## Limits
 
 - Whoever holds a call token, even a limited one, can compute a user's stored ID and use it up, as they can any other ID that they can guess. The clients' random IDs cannot be guessed.
