@@ -21,6 +21,7 @@ final class QueueLimit {
   private static final int GROWTH_DIVISOR = 4;
   private static final int SMALL_BURST_DIVISOR = 2;
   private static final int CALM_DIVISOR = 2;
+  private static final int SLOW_START_DIVISOR = 4;
   private static final int CREDIT_DIVISOR = 2;
 
   /** So many say little, since a worker that has been idle does not know its rate yet. */
@@ -35,6 +36,9 @@ final class QueueLimit {
   private long sheddingBeganMillis;
   private long shedsUntilMillis;
   private boolean isShedding;
+
+  /** A stall includes the slow start that follows it, in which the queue still grows. */
+  private long stalledUntilMillis = Long.MIN_VALUE;
 
   /** What was queued when the last burst, stall or shedding ended. */
   private long excusedCount;
@@ -62,7 +66,10 @@ final class QueueLimit {
   void tick(long waitMillis, int queuedCount, long nowMillis) {
     countPerMilli = rate.perMilli();
     boolean hasWaited = waitMillis >= settings.maxQueueMillis() / SHORT_WAIT_DIVISOR;
-    boolean isStalled = hasWaited && !rate.hasBeenBusySince(nowMillis - waitMillis / 2);
+    if (hasWaited && !rate.hasBeenBusySince(nowMillis - waitMillis / 2)) {
+      stalledUntilMillis = nowMillis + settings.maxQueueMillis() / SLOW_START_DIVISOR;
+    }
+    boolean isStalled = hasWaited && nowMillis < stalledUntilMillis;
     excusedCount = isStalled || isShedding ? queuedCount : excusedCount;
     isShedding &= nowMillis < shedsUntilMillis;
     if (isShedding) {

@@ -172,6 +172,19 @@ class OverloadTest {
     assertThat(admission.queuedCount()).isLessThanOrEqualTo(100);
   }
 
+  /** The capacities are those of one worker in ten, for each 100 ms after a real failover. */
+  @Test
+  void soIsTheSlowStartThatFollowsIt() {
+    offer(1_000, 21, 100);
+    for (double capacity : new double[] {0, 0, 0, 0, 0, 7, 12, 22, 21, 23, 22, 21, 29}) {
+      capacityPerMilli = capacity;
+      offer(100, 24, 100);
+    }
+    offer(5_000, 24, 100);
+
+    assertThat(refusedCount).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {10, 100, 1_000})
   void clientsThatWaitForTheirRepliesAreNotRefused(int postSize) {
