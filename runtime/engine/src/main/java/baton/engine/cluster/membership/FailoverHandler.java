@@ -526,13 +526,7 @@ public final class FailoverHandler implements Links.Trouble {
     rosterSeenAt = NEVER;
     askStandbys();
     ControlRecord claim = new ControlRecord.Claim(generation, ownMember);
-    // A log node often fails together with a worker, and Kafka takes longer to replace it.
-    jobs.insist(
-        _ -> claim.appendTo(log),
-        _ -> {
-          telemetry.pause().ended(PauseStage.CLAIM);
-          readLog(this::judge);
-        });
+    new ClaimAttempt(jobs, log, telemetry, this::judge).start(claim, latestSnapshot.get());
   }
 
   private void readLog(Consumer<ControlLogState> then) {
