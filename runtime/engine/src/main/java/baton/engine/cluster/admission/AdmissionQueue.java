@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -66,6 +67,9 @@ public final class AdmissionQueue {
   /** The client whose turn is next comes first. No queue is empty. */
   private final LinkedHashMap<Long, ArrayDeque<SubmissionGroup.QueuedSubmission>> queues =
       new LinkedHashMap<>();
+
+  /** The clients whose last turn ended early for want of room, in the order of those turns. */
+  private final SequencedSet<Long> interrupted = new LinkedHashSet<>();
 
   /** Those with answers that their listeners have not heard. It is empty between calls. */
   private final ArrayDeque<SubmissionGroup> untold = new ArrayDeque<>();
@@ -344,9 +348,17 @@ public final class AdmissionQueue {
 
   /**
    * Likewise, but it finishes the last client's turn as far as {@code maxCount} allows. A post that
-   * was cut in two would wait behind all others a second time.
+   * was cut in two would wait behind all others a second time. So where it must cut one, the rest
+   * goes first once there is room to finish a turn.
    */
   public List<ClientRequest> take(int wantedCount, int maxCount) {
+    while (wantedCount < maxCount && !interrupted.isEmpty()) {
+      Long client = interrupted.removeLast();
+      if (queues.get(client) instanceof ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
+        queues.putFirst(client, queue);
+      }
+    }
+    interrupted.retainAll(queues.keySet());
     if (singleCount > 0
         && queues.values().stream().mapToLong(queue -> Math.min(queue.size(), TURN_COUNT)).sum()
             > wantedCount) {
@@ -404,6 +416,9 @@ public final class AdmissionQueue {
       }
       if (!queue.isEmpty()) {
         (isPassedOver ? passedOver : queues).put(next.getKey(), queue);
+        if (count == maxCount && turn.size() < turnCount) {
+          interrupted.add(next.getKey());
+        }
       }
       internalRoom -= isRationed ? turn.size() : 0;
       turns.add(turn);

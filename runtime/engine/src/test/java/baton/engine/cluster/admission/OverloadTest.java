@@ -2,6 +2,7 @@ package baton.engine.cluster.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
@@ -12,6 +13,7 @@ import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import java.lang.reflect.Proxy;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -213,6 +215,28 @@ class OverloadTest {
     offer(3_000, 21, 100);
 
     assertThat(refusedCount).isZero();
+  }
+
+  /** A worker whose window is full still admits a few calls now and then. */
+  @Test
+  void aPostThatWasCutInTwoDoesNotWaitBehindTheWholeBacklogAgain() {
+    for (int client = 0; client < 10; client++) {
+      admission.admit(
+          client, Collections.nCopies(100, new Submission.Lookup("of" + client)), _ -> {});
+    }
+
+    assertThat(namesOf(admission.take(4))).containsOnly("of0");
+    assertThat(namesOf(admission.take(4))).containsOnly("of1");
+
+    assertThat(namesOf(admission.take(32, 1_000))).hasSize(96).containsOnly("of0");
+    assertThat(namesOf(admission.take(32, 1_000))).hasSize(96).containsOnly("of1");
+    assertThat(namesOf(admission.take(32, 1_000))).hasSize(100).containsOnly("of2");
+  }
+
+  private static List<String> namesOf(List<ClientRequest> requests) {
+    return requests.stream()
+        .map(each -> ((Submission.Lookup) each.submission()).requestId())
+        .toList();
   }
 
   private void offer(int forMillis, double perMilli, int postSize) {
