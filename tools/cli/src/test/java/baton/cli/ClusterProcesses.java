@@ -18,7 +18,7 @@ final class ClusterProcesses extends WorkerEndpoint {
     this(FreePorts.run(1_000), application, folder);
   }
 
-  private ClusterProcesses(int firstPort, Path application, Path folder) {
+  ClusterProcesses(int firstPort, Path application, Path folder) {
     super(firstPort);
     this.firstPort = firstPort;
     this.application = application;

@@ -141,6 +141,18 @@ class FaultCampaignTest {
   }
 
   @Test
+  void layersHoldThemInTheLogAndInABucket() {
+    int seedCount = Boolean.getBoolean("baton.long") ? 400 : 40;
+    CampaignResults<String> report =
+        new FaultCampaign().withPending().withLayers().run(Seeds.first(seedCount));
+
+    assertThat(report.failures()).isEmpty();
+    for (String path : List.of("layers_in_the_log", "layers_in_a_bucket", "bucket_files_deleted")) {
+      assertThat(report.totals().get(path)).as(path).isPositive();
+    }
+  }
+
+  @Test
   void collectionsThatCallEntitiesHoldThemToo() {
     assertThat(new FaultCampaign().withCallbacks().run(Seeds.first(20)).failures()).isEmpty();
   }

@@ -153,6 +153,9 @@ final class LeaderRole {
               snapshotCoordinator.deltaWritten(
                   report.parts(), report.lastingBytes(), report.storedKinds());
           case BASE -> snapshotCoordinator.sliceWritten(report.parts());
+          case LAYER ->
+              snapshotCoordinator.layerWritten(
+                  report.number(), report.parts(), report.lastingBytes());
         }
       }
     }

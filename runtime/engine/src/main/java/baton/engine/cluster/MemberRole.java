@@ -123,7 +123,8 @@ final class MemberRole {
             jobs,
             channel,
             services.localStore(),
-            reports);
+            reports,
+            snapshot.clusterId());
   }
 
   QuarantineView quarantine() {
@@ -205,7 +206,9 @@ final class MemberRole {
     scheduler.tick();
     deltaWriter.tick();
     if (!services.localStore().areOthersSuspended()) {
-      baseWriter.tick(); // A base that the last generation left unfinished starts again at once.
+      // A base that the last generation left unfinished starts again at once. A deploy may search
+      // all of the state, and needs the deltas meanwhile.
+      baseWriter.tick(services.isDeploying().getAsBoolean());
     }
     reports.blameLaggards(failover);
   }
@@ -292,7 +295,8 @@ final class MemberRole {
       }
       case Message.Gains planned -> deltaWriter.copyTo(planned.gains());
       case Message.HurryDeltas() -> deltaWriter.hurry();
-      case Message.WriteBase base -> baseWriter.write(base.number(), base.partitions());
+      case Message.WriteBase base -> baseWriter.write(base);
+      case Message.WriteLayer layer -> baseWriter.write(layer);
       case Message.Packet _,
           Message.Clock _,
           Message.ProbeLog _,

@@ -1,6 +1,7 @@
 package baton.engine.cluster;
 
 import baton.engine.cluster.admission.AdmissionQueue;
+import baton.engine.cluster.control.Layers;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.ClusterMember;
@@ -119,8 +120,9 @@ final class StatusBuilder {
     gauges.put("snapshot_number", snapshot.number());
     gauges.put("snapshot_position", snapshot.position());
     gauges.put("snapshot_age_millis", Math.max(0, ageMillis));
-    gauges.put("base_bytes", snapshot.base().bytes());
-    gauges.put("delta_bytes_since_base", snapshot.bytesSinceBase());
+    gauges.put("base_bytes", snapshot.base().totalBytes());
+    gauges.put("base_layers", (long) snapshot.base().layers().map(Layers::count).orElse(0));
+    gauges.put("delta_bytes_since_base", snapshot.unmergedBytes());
     gauges.put(
         "standby_snapshots_behind",
         snapshot.number() - localStore.lowestWatermark(generation.assignment().standby()));

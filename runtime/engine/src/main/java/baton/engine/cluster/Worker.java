@@ -133,7 +133,8 @@ public final class Worker {
             membership,
             new CrashReports(clock, telemetry, platform),
             new AskedWaits(clock),
-            programListener);
+            programListener,
+            deployer::isBusy);
     statusBuilder = new StatusBuilder(clock, telemetry, admission, localStore);
     roles = new RoleStateMachine(services, deployer, statusBuilder::ended);
     leaveReminder = new Periodic(clock);

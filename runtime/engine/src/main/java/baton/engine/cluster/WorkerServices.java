@@ -16,6 +16,7 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.PeerSender;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -40,4 +41,5 @@ record WorkerServices(
     MembershipState membership,
     CrashReports crashes,
     AskedWaits askedWaits,
-    ProgramListener programListener) {}
+    ProgramListener programListener,
+    BooleanSupplier isDeploying) {}

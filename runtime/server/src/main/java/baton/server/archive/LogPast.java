@@ -38,10 +38,19 @@ public final class LogPast implements Past {
 
   @Override
   public void visit(Visitor visitor) {
-    if (oldest.base().number() > 0) {
-      visitChanges(snapshots.baseOf(oldest), visitor);
+    long reached = oldest.base().number();
+    if (reached > 0) {
+      visitChanges(log.fullCopyOf(oldest.base()), visitor);
     }
-    for (long after = oldest.base().number(); after < head.snapshot().number(); after++) {
+    // A layer has no snapshots within it, so it stands in only for deltas that are gone.
+    long oldestKept = head.snapshot().oldestKeptNumber();
+    for (SnapshotIndex layer : log.layersAfter(reached, oldest.base())) {
+      if (reached < oldestKept) {
+        visitChanges(layer, visitor);
+        reached = layer.number();
+      }
+    }
+    for (long after = reached; after < head.snapshot().number(); after++) {
       SnapshotIndex delta = snapshots.delta(after + 1);
       visitor.cut(delta.previous());
       if (!delta.batches().equals(BlobRef.NONE) && after >= head.snapshot().oldestInputNumber()) {
@@ -72,9 +81,9 @@ public final class LogPast implements Past {
 
   private Snapshot findOldest() {
     Snapshot found = head.snapshot();
-    while (found.base().number() > 0) {
+    while (found.base().number() >= Math.max(1, head.snapshot().oldestKeptNumber())) {
       Snapshot earlier = snapshots.get(found.base().number());
-      if (earlier.base().number() < head.snapshot().oldestKeptNumber()) {
+      if (!head.snapshot().keepsStateOf(earlier)) {
         break;
       }
       found = earlier;
@@ -100,8 +109,7 @@ public final class LogPast implements Past {
 
   private void visitChanges(SnapshotIndex index, Visitor visitor) {
     for (SnapshotPart part : index.parts()) {
-      visitor.changes(
-          part.partitions(), part.plainBytes(), () -> log.state(index.number(), part.blobRef()));
+      visitor.changes(part.partitions(), part.plainBytes(), () -> log.part(index, part));
     }
   }
 }

@@ -13,6 +13,8 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.storage.SnapshotIndex;
+import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.cluster.storage.StateIndexes;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
 import java.lang.ref.WeakReference;
@@ -20,8 +22,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -146,18 +148,36 @@ public final class LogReader {
     return insist(() -> Blobs.read(log, blobRef));
   }
 
-  /** Reads an index or a part of the base or delta of that number. Throws {@link LogTrimmed}. */
+  /** Reads an index or a part of the delta of that number. Throws {@link LogTrimmed}. */
   public byte[] state(long number, BlobRef blobRef) {
-    return unlessTrimmed(number, Snapshot::oldestKeptNumber, () -> Blobs.read(log, blobRef));
+    return unlessTrimmed(
+        latest -> number >= latest.oldestKeptNumber(), () -> Blobs.read(log, blobRef));
+  }
+
+  /** Reads a part of a delta, a base or a layer. Throws {@link LogTrimmed}. */
+  public byte[] part(SnapshotIndex index, SnapshotPart part) {
+    return unlessTrimmed(index::isKeptAt, () -> Blobs.read(log, part.blobRef()));
+  }
+
+  /** The index of a base's full copy, which must not be empty. Throws {@link LogTrimmed}. */
+  public SnapshotIndex fullCopyOf(Snapshot.Base base) {
+    return unlessTrimmed(keeps(base), () -> StateIndexes.read(log, base.index()));
+  }
+
+  /** As {@link StateIndexes#layersAfter}. Throws {@link LogTrimmed}. */
+  public List<SnapshotIndex> layersAfter(long number, Snapshot.Base base) {
+    return unlessTrimmed(keeps(base), () -> StateIndexes.layersAfter(log, number, base));
+  }
+
+  private static Predicate<Snapshot> keeps(Snapshot.Base base) {
+    return latest -> base.number() >= latest.oldestBaseNumber();
   }
 
   /**
    * The log's time when that base was begun, or zero for the empty one. Throws {@link LogTrimmed}.
    */
   public long timeMillisOf(Snapshot.Base base) {
-    return base.number() == 0
-        ? 0
-        : SnapshotIndex.CODEC.decode(state(base.number(), base.index())).previous().timeMillis();
+    return base.number() == 0 ? 0 : fullCopyOf(base).previous().timeMillis();
   }
 
   /**
@@ -166,20 +186,19 @@ public final class LogReader {
   public LoggedBatch input(long afterNumber, LoggedBatch logged) {
     List<byte[]> parts =
         unlessTrimmed(
-            afterNumber,
-            Snapshot::oldestInputNumber,
+            latest -> afterNumber >= latest.oldestInputNumber(),
             () -> Blobs.readPayloads(log, logged.parts()));
     return logged.withParts(parts.stream().<Payload>map(Payload.InlinePayload::new).toList());
   }
 
   /** A read of a trimmed record fails like any other, so only the latest snapshot can tell. */
-  private <T> T unlessTrimmed(long number, ToLongFunction<Snapshot> oldestKept, Supplier<T> read) {
+  private <T> T unlessTrimmed(Predicate<Snapshot> isKeptAt, Supplier<T> read) {
     return insist(
         () -> {
           try {
             return read.get();
           } catch (LogUnavailable failure) {
-            if (number < oldestKept.applyAsLong(headSince(System.nanoTime()).snapshot())) {
+            if (!isKeptAt.test(headSince(System.nanoTime()).snapshot())) {
               throw new LogTrimmed("the log was trimmed faster than it was read");
             }
             throw failure;

@@ -9,6 +9,7 @@ import baton.engine.state.Change;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +27,9 @@ public final class RetainedSnapshots {
   private final List<Snapshot> anchors = new ArrayList<>();
 
   private SnapshotIndex lastRead;
+
+  /** Of the latest snapshot's base, or null until they are needed. */
+  private List<SnapshotIndex> baseIndexes;
 
   public RetainedSnapshots(LogReader log, Snapshot latest) {
     this.log = log;
@@ -69,37 +73,79 @@ public final class RetainedSnapshots {
   }
 
   /**
-   * Visits the indexes that make up the latest state, in the order in which they apply. A base was
-   * read from changing disks, so it is exact only with the deltas on top.
+   * Visits the indexes that make up the latest state, in the order in which they apply, as their
+   * parts do. A base was read from changing disks, so it is exact only with the rest on top.
    */
   public void forEachIndex(Consumer<SnapshotIndex> visitor) {
-    Snapshot.Base base = latest.base();
-    if (base.number() > 0) {
-      visitor.accept(baseOf(latest));
-    }
-    for (long number = base.number() + 1; number <= latest.number(); number++) {
-      visitor.accept(delta(number));
+    baseIndexes().forEach(visitor);
+    forEachDeltaAfter(latest.base().lastNumber(), visitor);
+  }
+
+  /**
+   * Likewise for a visitor that may take longer than the log keeps its deltas. It then goes on with
+   * the layers that have replaced them, and so to a later state. An index may be left half visited.
+   *
+   * @return the head whose state it has visited
+   */
+  public static LogHead forEachIndexCatchingUp(
+      LogReader log, LogHead first, BiConsumer<RetainedSnapshots, SnapshotIndex> visitor) {
+    long[] reached = {0};
+    for (LogHead head = first; ; ) {
+      RetainedSnapshots snapshots = new RetainedSnapshots(log, head.snapshot());
+      Snapshot.Base base = head.snapshot().base();
+      Consumer<SnapshotIndex> visit =
+          index -> {
+            visitor.accept(snapshots, index);
+            reached[0] = index.number();
+          };
+      try {
+        (reached[0] == 0 ? snapshots.baseIndexes() : log.layersAfter(reached[0], base))
+            .forEach(visit);
+        snapshots.forEachDeltaAfter(Math.max(reached[0], base.lastNumber()), visit);
+        return head;
+      } catch (LogTrimmed trimmed) {
+        head =
+            log.awaitSnapshot()
+                .filter(later -> later.snapshot().base().number() == base.number())
+                .filter(later -> later.code().equals(first.code()))
+                .orElseThrow(() -> trimmed);
+      }
     }
   }
 
-  /** The same indexes, the other way round. */
+  /** The indexes of {@link #forEachIndex}, the other way round. */
   public void forEachIndexFromLatest(Consumer<SnapshotIndex> visitor) {
-    Snapshot.Base base = latest.base();
-    for (long number = latest.number(); number > base.number(); number--) {
+    for (long number = latest.number(); number > latest.base().lastNumber(); number--) {
       visitor.accept(delta(number));
     }
-    if (base.number() > 0) {
-      visitor.accept(baseOf(latest));
-    }
+    baseIndexes().reversed().forEach(visitor);
   }
 
-  /** The index of that snapshot's base, which must not be the empty one. */
-  public SnapshotIndex baseOf(Snapshot snapshot) {
+  /** The indexes of that snapshot's base: its full copy unless that is empty, then its layers. */
+  public List<SnapshotIndex> baseOf(Snapshot snapshot) {
     Snapshot.Base base = snapshot.base();
-    return SnapshotIndex.CODEC.decode(log.state(base.number(), base.index()));
+    List<SnapshotIndex> indexes = new ArrayList<>();
+    if (base.number() > 0) {
+      indexes.add(log.fullCopyOf(base));
+    }
+    indexes.addAll(log.layersAfter(base.number(), base));
+    return indexes;
+  }
+
+  private List<SnapshotIndex> baseIndexes() {
+    if (baseIndexes == null) {
+      baseIndexes = baseOf(latest);
+    }
+    return baseIndexes;
+  }
+
+  private void forEachDeltaAfter(long afterNumber, Consumer<SnapshotIndex> visitor) {
+    for (long number = afterNumber + 1; number <= latest.number(); number++) {
+      visitor.accept(delta(number));
+    }
   }
 
   public List<Change> changes(SnapshotIndex index, SnapshotPart part) {
-    return Chunk.decode(log.state(index.number(), part.blobRef()));
+    return Chunk.decode(log.part(index, part));
   }
 }

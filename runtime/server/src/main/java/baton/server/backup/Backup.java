@@ -57,6 +57,7 @@ public final class Backup {
   private final BackupListing before;
   private final List<BackupListing.Base> bases;
   private final List<BackupListing.Segment> segments;
+  private final List<BackupListing.Layer> layers;
   private long nextReadNanos = System.nanoTime();
   private long addedBytes;
   private boolean hasGap;
@@ -71,6 +72,7 @@ public final class Backup {
     snapshots = new RetainedSnapshots(log, head.snapshot());
     bases = new ArrayList<>(before.bases());
     segments = new ArrayList<>(before.segments());
+    layers = new ArrayList<>(before.layers());
   }
 
   /** If it fails, the store still holds the backup that it held before. */
@@ -164,7 +166,7 @@ public final class Backup {
     hasGap = !copyState(wantsBases) && !before.segments().isEmpty();
     segments.sort(Comparator.comparingLong(BackupListing.Segment::firstNumber));
     return new BackupListing(
-        head.version(), before.clusterId(), head.code().hash(), releases, bases, segments);
+        head.version(), before.clusterId(), head.code().hash(), releases, bases, segments, layers);
   }
 
   /**
@@ -226,8 +228,13 @@ public final class Backup {
       return true;
     }
     Snapshot.Base base = head.snapshot().base();
-    copyBase(base);
+    if (Math.max(held, base.number()) < oldestKept) {
+      copyLayered(base, held, wantsBases);
+      return false;
+    }
+    // A layer may soon replace the deltas, so they come first.
     copyDeltas(Math.max(held, base.number()), head.snapshot().number());
+    copyBase(base);
     try {
       while (base.number() > held) {
         Snapshot.Base earlier = snapshots.get(base.number()).base();
@@ -247,6 +254,27 @@ public final class Backup {
     }
   }
 
+  /** For when layers have replaced deltas that the folder lacks. It copies only those layers. */
+  private void copyLayered(Snapshot.Base base, long held, boolean wantsBases) throws IOException {
+    copyDeltas(base.lastNumber(), head.snapshot().number());
+    if (wantsBases || base.number() > held) {
+      copyBase(base);
+    }
+    for (SnapshotIndex layer : log.layersAfter(Math.max(held, base.number()), base)) {
+      long after = layer.beneath().orElseThrow().lastNumber();
+      layers.add(
+          new BackupListing.Layer(
+              writeChanges("layer-" + after + "-" + layer.number(), layer), after, layer.number()));
+    }
+    if (!head.snapshot().checkpoints().isEmpty()) {
+      try {
+        copyDeltas(head.snapshot().oldestKeptNumber(), base.lastNumber());
+      } catch (LogTrimmed meanwhile) {
+        // They would only have let more positions be restored.
+      }
+    }
+  }
+
   private void copyBase(Snapshot.Base base) throws IOException {
     if (lacks(base)) {
       bases.add(writeBase(base));
@@ -258,11 +286,15 @@ public final class Backup {
   }
 
   BackupListing.Base writeBase(Snapshot.Base base) throws IOException {
-    try (BackupFolder.Draft file = folder.create("base-" + base.number())) {
-      SnapshotIndex index = SnapshotIndex.CODEC.decode(log.state(base.number(), base.index()));
+    return new BackupListing.Base(
+        writeChanges("base-" + base.number(), log.fullCopyOf(base)), base.number());
+  }
+
+  private BackupListing.Stored writeChanges(String name, SnapshotIndex index) throws IOException {
+    try (BackupFolder.Draft file = folder.create(name)) {
       file.expect(index.parts().stream().mapToLong(part -> part.blobRef().length()).sum());
       addChanges(file, index);
-      return new BackupListing.Base(file.finish(), base.number());
+      return file.finish();
     }
   }
 
@@ -302,7 +334,7 @@ public final class Backup {
 
   private void addChanges(BackupFolder.Draft file, SnapshotIndex index) throws IOException {
     for (SnapshotPart part : index.parts()) {
-      byte[] bytes = log.state(index.number(), part.blobRef());
+      byte[] bytes = log.part(index, part);
       add(file, new BackupRecord.Changes(new Chunk(part.partitions(), bytes, part.plainBytes())));
     }
   }

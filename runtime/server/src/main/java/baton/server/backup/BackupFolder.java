@@ -132,7 +132,8 @@ final class BackupFolder {
    */
   Set<String> publishAndFindGarbage(BackupListing listing) throws IOException {
     Set<String> names = new HashSet<>(store.sizes().keySet());
-    names.removeIf(name -> !name.matches("(code|base|deltas|input|unsettled)-[-\\d]+\\" + SUFFIX));
+    names.removeIf(
+        name -> !name.matches("(code|base|layer|deltas|input|unsettled)-[-\\d]+\\" + SUFFIX));
     listing.files().forEach(file -> names.remove(file.name()));
     return publish(listing) || !store.isRemote() ? names : Set.of();
   }

@@ -1,6 +1,7 @@
 package baton.server.backup;
 
 import baton.engine.cluster.port.ClusterVersion;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
  * @param format the {@link ClusterVersion} of the log at the last run. Earlier runs may have left
  *     files of older ones.
  * @param releases oldest first
+ * @param layers copies of those that had replaced deltas before a run could copy these
  */
 record BackupListing(
     int format,
@@ -20,7 +22,12 @@ record BackupListing(
     String codeHash,
     List<Release> releases,
     List<Base> bases,
-    List<Segment> segments) {
+    List<Segment> segments,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Layer> layers) {
+  BackupListing {
+    layers = layers == null ? List.of() : layers;
+  }
+
   /** A file, and what it must add up to. */
   record Stored(String name, long bytes, long checksum) {}
 
@@ -28,6 +35,9 @@ record BackupListing(
   record Release(Stored file, long endPosition) {}
 
   record Base(Stored file, long number) {}
+
+  /** The changes after one snapshot and up to another, with none of the snapshots between. */
+  record Layer(Stored file, long afterNumber, long lastNumber) {}
 
   /**
    * The deltas after one snapshot, up to another. If they are the same, it has only the input that
@@ -73,22 +83,24 @@ record BackupListing(
 
   BackupListing with(Base base) {
     List<Base> all = Stream.concat(bases.stream(), Stream.of(base)).toList();
-    return new BackupListing(format, clusterId, codeHash, releases, all, segments);
+    return new BackupListing(format, clusterId, codeHash, releases, all, segments, layers);
   }
 
   private BackupListing withSegments(Stream<Segment> all) {
-    return new BackupListing(format, clusterId, codeHash, releases, bases, all.toList());
+    return new BackupListing(format, clusterId, codeHash, releases, bases, all.toList(), layers);
   }
 
   static BackupListing empty(long clusterId) {
-    return new BackupListing(ClusterVersion.FIRST, clusterId, "", List.of(), List.of(), List.of());
+    return new BackupListing(
+        ClusterVersion.FIRST, clusterId, "", List.of(), List.of(), List.of(), List.of());
   }
 
   List<Stored> files() {
     return Stream.of(
             releases.stream().map(Release::file),
             bases.stream().map(Base::file),
-            segments.stream().map(Segment::file))
+            segments.stream().map(Segment::file),
+            layers.stream().map(Layer::file))
         .flatMap(files -> files)
         .toList();
   }

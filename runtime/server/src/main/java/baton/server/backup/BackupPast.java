@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The settled past that a backup holds, from the oldest base whose deltas reach its end. */
 public final class BackupPast implements Past {
@@ -21,6 +22,7 @@ public final class BackupPast implements Past {
   /** Empty if the deltas begin with the cluster. */
   private final Optional<BackupListing.Base> base;
 
+  private final BackupRoute route;
   private final boolean hasUnsettledEnd;
   private BackupListing.Release loaded;
   private Program program;
@@ -31,19 +33,18 @@ public final class BackupPast implements Past {
     BackupListing whole = folder.verify();
     hasUnsettledEnd = whole.unsettledEnd().isPresent();
     listing = whole.without(BackupListing.Segment::hasUnsettledBatches);
-    base =
-        deltasAfter(0).isPresent()
-            ? Optional.empty()
-            : Optional.of(
-                listing.bases().stream()
-                    .filter(each -> deltasAfter(each.number()).isPresent())
-                    .min(Comparator.comparingLong(BackupListing.Base::number))
-                    .orElseThrow(() -> new BackupRefused(store + " has no base for its end.")));
+    long lastNumber = listing.lastSegment().firstNumber();
+    route =
+        Stream.concat(Stream.of(0L), listing.bases().stream().map(BackupListing.Base::number))
+            .flatMap(number -> BackupRoute.between(listing, number, lastNumber).stream())
+            .min(Comparator.comparingLong(BackupRoute::mergedNumber))
+            .orElseThrow(() -> new BackupRefused(store + " has no base for its end."));
+    base = listing.bases().stream().filter(each -> each.number() == route.baseNumber()).findAny();
   }
 
   @Override
   public boolean isExactAt(Snapshot snapshot) {
-    return snapshot.base().number() >= baseNumber();
+    return snapshot.base().number() >= route.baseNumber();
   }
 
   @Override
@@ -57,7 +58,8 @@ public final class BackupPast implements Past {
     if (base.isPresent()) {
       folder.read(base.get().file(), relay);
     }
-    List<BackupListing.Segment> segments = new ArrayList<>(deltasAfter(baseNumber()).orElseThrow());
+    route.readMerged(folder, chunk -> relay.accept(new BackupRecord.Changes(chunk)));
+    List<BackupListing.Segment> segments = new ArrayList<>(route.deltas());
     segments.add(listing.lastSegment());
     for (BackupListing.Segment segment : segments) {
       folder.read(segment.file(), relay);
@@ -89,18 +91,10 @@ public final class BackupPast implements Past {
         .orElseThrow();
   }
 
-  private long baseNumber() {
-    return base.map(BackupListing.Base::number).orElse(0L);
-  }
-
-  private Optional<List<BackupListing.Segment>> deltasAfter(long number) {
-    return RestorePoint.chain(listing, number, listing.lastSegment().firstNumber());
-  }
-
   /** Segments may overlap, so it passes on each cut once, and only what follows the latest. */
   private final class Relay implements BackupFolder.Visitor {
     private final Visitor visitor;
-    private long latestNumber = baseNumber() - 1;
+    private long latestNumber = route.mergedNumber() - 1;
     private boolean isRepeat;
 
     Relay(Visitor visitor) {
@@ -115,7 +109,7 @@ public final class BackupPast implements Past {
             latestNumber = snapshot.number();
             visitor.cut(snapshot);
           }
-          isRepeat = snapshot.number() < Math.max(latestNumber, baseNumber());
+          isRepeat = snapshot.number() < Math.max(latestNumber, route.mergedNumber());
         }
         case BackupRecord.Input(LoggedBatch logged) when !isRepeat ->
             visitor.input(_ -> List.of(logged));

@@ -9,9 +9,9 @@ import baton.engine.cluster.storage.Chunk;
 import baton.steps.bytes.Tag;
 
 /**
- * One record in a backup's files. A base's file has only changes. A segment's file begins with a
- * snapshot record (a cut). Then, for each following snapshot, it has the input if the log kept it,
- * the changes, and that snapshot's record.
+ * One record in a backup's files. The file of a base or a layer has only changes. A segment's file
+ * begins with a snapshot record (a cut). Then, for each following snapshot, it has the input if the
+ * log kept it, the changes, and that snapshot's record.
  */
 public sealed interface BackupRecord {
   StoredCodec<BackupRecord> CODEC = StoredCodec.of(BackupRecord.class, Format14.BACKUP_RECORD);

@@ -6,6 +6,7 @@ import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.DeployedCode;
+import baton.engine.cluster.control.Layers;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Restored;
@@ -18,6 +19,8 @@ import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.storage.BaseFiles;
+import baton.engine.cluster.storage.BasePlace;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
@@ -70,6 +73,11 @@ public final class BackupRestorer {
   private final List<Chunk> unwritten = new ArrayList<>();
   private final List<SnapshotPart> parts = new ArrayList<>();
   private Log log;
+  private BasePlace place;
+
+  /** Where chunks go, or null while they are those of deltas. */
+  private BaseFiles files;
+
   private long generation;
   private int appendCount;
   private Snapshot.Base base = Snapshot.Base.EMPTY;
@@ -80,6 +88,9 @@ public final class BackupRestorer {
 
   /** The number of the last cut that has been read from the segment in hand. */
   private long readNumber;
+
+  /** The last snapshot whose changes have been written. Segments may overlap. */
+  private long takenNumber;
 
   /** Checks all of the backup, and that it can restore that position, or else its last. */
   public BackupRestorer(BackupStore store, OptionalLong position) throws IOException {
@@ -138,7 +149,7 @@ public final class BackupRestorer {
   private void requireOneHistory() throws IOException {
     Map<Long, SnapshotStamp> seen = new HashMap<>();
     seen.put(point.snapshot().number(), SnapshotStamp.of(point.snapshot()));
-    for (BackupListing.Segment segment : point.deltas()) {
+    for (BackupListing.Segment segment : point.route().deltas()) {
       folder.read(
           segment.file(),
           item -> {
@@ -178,14 +189,20 @@ public final class BackupRestorer {
   /** Call it once. Returns the last position that it restored. */
   public long fill(Log empty) throws IOException {
     log = new SteppedLog(empty);
+    place = BasePlace.at(listing.format(), log.bucket().isPresent());
+    // With a bucket, the log nodes may have no room for many deltas.
+    BackupRoute route = place == BasePlace.BUCKET ? point.route().keeping(1) : point.route();
     Timeline timeline = folder.timelineOf(listing);
     readUnusedLog();
     // It begins at once, or the log would pass for empty, and a cluster could be founded in it.
     DeployedCode code = writeCode();
     ControlLogState begun = begin(new Restored(code, listing.format()));
     writeBase();
+    writeLayer(route);
+    files = null;
     written = relocated(point.snapshot(), List.of(), 0); // It stands if no delta follows.
-    for (BackupListing.Segment segment : point.deltas()) {
+    takenNumber = base.lastNumber();
+    for (BackupListing.Segment segment : route.deltas()) {
       readNumber = -1;
       folder.read(segment.file(), this::takeDelta);
     }
@@ -221,14 +238,31 @@ public final class BackupRestorer {
     if (point.base().isEmpty()) {
       return;
     }
+    long number = point.route().baseNumber();
+    files = new BaseFiles(log, place, clusterId, number, number);
     folder.read(point.base().get().file(), item -> add(((BackupRecord.Changes) item).chunk()));
-    SnapshotIndex index = new SnapshotIndex(point.baseNumber(), emptySnapshot(), takeParts());
+    SnapshotIndex index = new SnapshotIndex(number, emptySnapshot(), takeParts());
     base =
         new Snapshot.Base(
             index.number(),
-            write(Streams.CATALOG, SnapshotIndex.CODEC.encode(index)),
+            insist(() -> files.writeIndex(index)),
             bytesOf(index),
             Snapshot.Base.EMPTY.streamOffsets());
+  }
+
+  /** A layer may have a key many times, so the chunks are copied as they are. */
+  private void writeLayer(BackupRoute route) throws IOException {
+    if (route.merged().isEmpty()) {
+      return;
+    }
+    long number = route.mergedNumber();
+    files = new BaseFiles(log, place, clusterId, base.number(), number);
+    route.readMerged(folder, this::add);
+    SnapshotIndex index =
+        new SnapshotIndex(
+            number, emptySnapshot(), takeParts(), BlobRef.NONE, Optional.of(base), List.of());
+    BlobRef blobRef = insist(() -> files.writeIndex(index));
+    base = base.with(new Layers(number, blobRef, 1, bytesOf(index), 0, 0, base.streamOffsets()));
   }
 
   private Snapshot emptySnapshot() {
@@ -236,13 +270,14 @@ public final class BackupRestorer {
   }
 
   private void takeDelta(BackupRecord item) {
-    boolean isInWantedDelta = readNumber >= base.number() && readNumber < point.snapshot().number();
+    boolean isInWantedDelta = readNumber >= takenNumber && readNumber < point.snapshot().number();
     if (item instanceof BackupRecord.Changes(Chunk chunk) && isInWantedDelta) {
       add(chunk);
     } else if (item instanceof BackupRecord.Cut(Snapshot cut)) {
-      if (cut.number() == base.number()) {
+      if (cut.number() == base.lastNumber() && takenNumber == cut.number()) {
         written = relocated(cut, List.of(), 0);
       } else if (isInWantedDelta) {
+        takenNumber = cut.number();
         SnapshotIndex index = new SnapshotIndex(cut.number(), written, takeParts());
         BlobRef blobRef = write(Streams.CATALOG, SnapshotIndex.CODEC.encode(index));
         written =
@@ -399,7 +434,12 @@ public final class BackupRestorer {
 
   private void appendChunks() {
     for (SnapshotPart part :
-        insist(() -> Chunk.appendAll(log, Streams.state(appendCount++), unwritten))) {
+        insist(
+            () ->
+                files != null
+                    ? files.writeParts(unwritten, appendCount++)
+                    : Chunk.appendAll(
+                        log, Streams.delta(appendCount++, listing.format()), unwritten))) {
       streamOffsets.note(part.blobRef());
       parts.add(part);
     }

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Where the files of a backup are kept. Its {@code toString} names the place for the user. */
 public interface BackupStore {
@@ -56,7 +57,22 @@ public interface BackupStore {
   /** The size of each file, by its name. */
   Map<String, Long> sizes() throws IOException;
 
+  /** Likewise of the files whose names begin with that text. */
+  default Map<String, Long> sizesOfNamesFrom(String start) throws IOException {
+    return sizes().entrySet().stream()
+        .filter(file -> file.getKey().startsWith(start))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
   InputStream open(String name) throws IOException;
+
+  /** Some of a file. It returns fewer bytes if the file ends early. */
+  default byte[] read(String name, long start, int length) throws IOException {
+    try (InputStream in = open(name)) {
+      in.skipNBytes(start);
+      return in.readNBytes(length);
+    }
+  }
 
   Upload create(String name) throws IOException;
 

@@ -12,16 +12,16 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The parts of a backup that are needed to restore the state as of some position: a base, the
- * deltas up to a snapshot, and then the input that the source has after that snapshot, up to the
- * end position.
+ * The parts of a backup that are needed to restore the state as of some position: a base, the route
+ * up to a snapshot, and then the input that the source has after that snapshot, up to the end
+ * position.
  *
  * @param base empty if the deltas begin with the cluster
  * @param endPosition the snapshot's own if there is no input to replay
  */
 record RestorePoint(
     Optional<BackupListing.Base> base,
-    List<BackupListing.Segment> deltas,
+    BackupRoute route,
     Snapshot snapshot,
     BackupListing.Segment source,
     long endPosition) {
@@ -57,12 +57,13 @@ record RestorePoint(
           listing.bases().stream()
               .filter(each -> each.number() <= start.base().number())
               .max(Comparator.comparingLong(BackupListing.Base::number));
-      Optional<List<BackupListing.Segment>> deltas =
-          chain(listing, base.map(BackupListing.Base::number).orElse(0L), start.number());
-      if (deltas.isPresent()) {
+      Optional<BackupRoute> route =
+          BackupRoute.between(
+              listing, base.map(BackupListing.Base::number).orElse(0L), start.number());
+      if (route.isPresent()) {
         RestorePoint point =
             new RestorePoint(
-                base, deltas.get(), start, segment, hasInput ? wantedEnd : start.position());
+                base, route.get(), start, segment, hasInput ? wantedEnd : start.position());
         if (!hasInput) {
           // A run may have saved the input itself, which ends at the very position.
           equivalent = point;
@@ -79,25 +80,6 @@ record RestorePoint(
     }
     throw new BackupRefused(
         "The backup cannot restore position " + (wantedEnd - 1) + ": " + reason + ".");
-  }
-
-  long baseNumber() {
-    return base.map(BackupListing.Base::number).orElse(0L);
-  }
-
-  static Optional<List<BackupListing.Segment>> chain(
-      BackupListing listing, long afterNumber, long lastNumber) {
-    List<BackupListing.Segment> chain = new ArrayList<>();
-    long reached = afterNumber;
-    for (BackupListing.Segment segment : listing.segments()) {
-      if (reached < lastNumber
-          && segment.firstNumber() <= reached
-          && segment.lastNumber() > reached) {
-        chain.add(segment);
-        reached = segment.lastNumber();
-      }
-    }
-    return reached >= lastNumber ? Optional.of(chain) : Optional.empty();
   }
 
   /**

@@ -1,8 +1,10 @@
 package baton.server.backup;
 
+import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -72,6 +74,11 @@ final class SteppedLog implements Log {
   @Override
   public void confirmEnd(int stream) {
     log.confirmEnd(stream);
+  }
+
+  @Override
+  public Optional<Bucket> bucket() {
+    return log.bucket();
   }
 
   @Override

@@ -48,6 +48,12 @@ public final class Export {
     }
   }
 
+  /**
+   * @param head the one whose snapshot was written
+   * @param counts the number of entities in each file
+   */
+  public record Result(LogHead head, SortedMap<String, Long> counts) {}
+
   private Export() {}
 
   /** The classes that can be exported, in the order of their names. */
@@ -56,14 +62,14 @@ public final class Export {
   }
 
   /**
-   * The folder must be empty. No file has its final name until all are whole.
+   * The folder must be empty. No file has its final name until all are whole. If the log is trimmed
+   * meanwhile, it may write a later snapshot than that head's.
    *
    * @param classes the simple names of the entity classes to write
    * @param allowsUnreadable whether entities that cannot be decoded go to the file {@link
    *     #UNREADABLE}, instead of making it fail
-   * @return the number of entities in each file
    */
-  public static SortedMap<String, Long> write(
+  public static Result write(
       LogReader log, LogHead head, Set<String> classes, Path folder, boolean allowsUnreadable)
       throws IOException {
     Program program = log.program(head.code());
@@ -73,8 +79,9 @@ public final class Export {
         key -> FeedLines.isShown(key) && !leftOut.contains(key.typeName());
     Path scratch = folder.resolve("merging");
     SortedMap<String, Long> counts;
+    LogHead merged;
     try (HashDisk store = HashDisk.open(scratch, Runtime.getRuntime().maxMemory() / 4)) {
-      merge(new RetainedSnapshots(log, head.snapshot()), isWanted, store);
+      merged = merge(log, head, isWanted, store);
       counts = writeDrafts(store, program, classes, folder, allowsUnreadable);
     } finally {
       try (Stream<Path> files = Files.walk(scratch)) {
@@ -86,13 +93,15 @@ public final class Export {
     for (String name : counts.keySet()) {
       DurableFiles.publish(folder.resolve(name + DRAFT_SUFFIX), folder.resolve(name + SUFFIX));
     }
-    return counts;
+    return new Result(merged, counts);
   }
 
-  private static void merge(
-      RetainedSnapshots snapshots, Predicate<StateKey> isWanted, HashDisk store) {
-    snapshots.forEachIndex(
-        index -> {
+  private static LogHead merge(
+      LogReader log, LogHead head, Predicate<StateKey> isWanted, HashDisk store) {
+    return RetainedSnapshots.forEachIndexCatchingUp(
+        log,
+        head,
+        (snapshots, index) -> {
           for (SnapshotPart part : index.parts()) {
             List<Change> changes = snapshots.changes(index, part);
             changes.removeIf(

@@ -222,7 +222,7 @@ public final class Feed {
               ? Optional.of(new FeedLines(replacedProgram(replaced.getFirst().blobRef())))
               : Optional.empty();
       // If its base is gone, the latest snapshot has the entities for which no line will follow.
-      boolean isKept = next.base().number() >= head.snapshot().oldestKeptNumber();
+      boolean isKept = head.snapshot().keepsStateOf(next);
       new UntouchedEntities(
               snapshots, isKept ? next : head.snapshot(), next.number(), MOST_KEY_BYTES, this)
           .forEach(partitions, change -> writeIfShownOtherwise(change, before));

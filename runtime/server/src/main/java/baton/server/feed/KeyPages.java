@@ -4,6 +4,9 @@ import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
+import baton.server.archive.LogHead;
+import baton.server.archive.LogReader;
+import baton.server.archive.LogTrimmed;
 import baton.server.archive.RetainedSnapshots;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -92,11 +95,24 @@ public final class KeyPages {
     return new Page(keys, next);
   }
 
-  /** Visits the key and the stored form of every entity of the class. It holds one page of them. */
+  /**
+   * Visits the key and the stored form of every entity of the class. It holds one page of them. If
+   * the log is trimmed meanwhile, the later pages are of a later snapshot.
+   */
   public static void forEachEntity(
-      RetainedSnapshots snapshots, String className, BiConsumer<String, byte[]> visitor) {
+      LogReader log, LogHead first, String className, BiConsumer<String, byte[]> visitor) {
+    RetainedSnapshots snapshots = new RetainedSnapshots(log, first.snapshot());
     for (Optional<Cursor> next = Optional.of(Cursor.FIRST); next.isPresent(); ) {
-      next = new KeyPages(snapshots, className, next.get(), MAX_HELD_STATES, true).read(visitor);
+      try {
+        next = new KeyPages(snapshots, className, next.get(), MAX_HELD_STATES, true).read(visitor);
+      } catch (LogTrimmed trimmed) {
+        LogHead later =
+            log.awaitSnapshot()
+                .filter(head -> head.code().equals(first.code()))
+                .orElseThrow(() -> trimmed);
+        snapshots = new RetainedSnapshots(log, later.snapshot());
+        next = new KeyPages(snapshots, className, next.get(), MAX_HELD_STATES, true).read(visitor);
+      }
     }
   }
 

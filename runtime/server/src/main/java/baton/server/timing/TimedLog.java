@@ -1,10 +1,12 @@
 package baton.server.timing;
 
+import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LostRecords;
 import baton.engine.cluster.port.Spool;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Reports slow appends, whether they succeed or not. */
@@ -71,6 +73,11 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   @Override
   public void onLoss(Consumer<LostRecords> listener) {
     log.onLoss(listener);
+  }
+
+  @Override
+  public Optional<Bucket> bucket() {
+    return log.bucket();
   }
 
   @Override

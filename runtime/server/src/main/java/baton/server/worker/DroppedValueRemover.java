@@ -184,11 +184,12 @@ final class DroppedValueRemover {
     runAll(waiting, isWanted);
   }
 
-  /** Visits the changes to entities that make up the snapshot, oldest first. */
+  /** Visits the changes to entities that make up the snapshot or a later one, oldest first. */
   private void forEachWrite(LogHead head, BiConsumer<StateKey, Change> visitor) {
-    RetainedSnapshots snapshots = new RetainedSnapshots(reader, head.snapshot());
-    snapshots.forEachIndex(
-        index -> {
+    RetainedSnapshots.forEachIndexCatchingUp(
+        reader,
+        head,
+        (snapshots, index) -> {
           for (SnapshotPart part : index.parts()) {
             for (Change change : snapshots.changes(index, part)) {
               StateKey name = StateKey.decode(change.key());

@@ -4,6 +4,7 @@ import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.settings.Settings;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
@@ -165,7 +166,7 @@ final class PurgeSchedule implements Runnable {
   private void renewLog() throws InterruptedException {
     LogHead head = reader.head();
     Snapshot.Base base = head.snapshot().base();
-    Duration period = periodFor(base.bytes());
+    Duration period = periodFor(base.totalBytes());
     Duration wait = timeUntilFirstPurge(head, period, System.currentTimeMillis());
     if (wait.isPositive()) {
       nextRenewalNanos = System.nanoTime() + wait.toNanos();
@@ -173,8 +174,16 @@ final class PurgeSchedule implements Runnable {
     }
     nextRenewalNanos = System.nanoTime() + period.toNanos();
     // A busy cluster writes bases by itself, and so may the leader before this one have done.
-    long baseAgeMillis = System.currentTimeMillis() - reader.timeMillisOf(base);
-    purger.renewLog(needsBase(baseAgeMillis, period), period);
+    purger.renewLog(needsBase(System.currentTimeMillis() - timeMillisOf(base), period), period);
+  }
+
+  /** One that cannot be read counts as old, so that a new one replaces it. */
+  private long timeMillisOf(Snapshot.Base base) {
+    try {
+      return reader.timeMillisOf(base);
+    } catch (LogUnavailable _) {
+      return 0;
+    }
   }
 
   /** A cluster has nothing to purge until its first batch is half a period old. */

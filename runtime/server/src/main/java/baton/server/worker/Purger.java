@@ -1,12 +1,16 @@
 package baton.server.worker;
 
 import baton.engine.cluster.Worker;
+import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.SpooledManifest;
+import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.storage.BaseFiles;
+import baton.engine.cluster.storage.BasePlace;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.disk.HashDisk;
@@ -24,6 +28,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -186,11 +191,7 @@ final class Purger {
     // The next snapshot may have been cut already, so the one after is the first to lie in new
     // files.
     long number = outlasting(reader::head).snapshot().number() + 2;
-    Snapshot snapshot;
-    do {
-      engine.post(worker -> worker.purgeBefore(number));
-      snapshot = outlasting(reader::poll).snapshot();
-    } while (snapshot.oldestKeptNumber() < number);
+    Snapshot snapshot = purgeUntil(number, Snapshot::oldestBaseNumber);
 
     // The leader's trims miss a stream that no worker has written since. The control stream can be
     // read only from a mark.
@@ -203,13 +204,41 @@ final class Purger {
             });
     List<Integer> unpurged = outlasting(this::emptySpools);
     log.eraseTrimmed();
+    String aboutBucket = outlasting(() -> purgeBucket(snapshot));
     return report(start.horizonMillis(), otherTopics)
+        + aboutBucket
         + aboutSetAsideFiles()
         + aboutFences
         + aboutProxies(stillConnected)
         + unpurged.stream()
             .map("Log node %d has not emptied its spool. Purge again once it serves.\n"::formatted)
             .collect(Collectors.joining());
+  }
+
+  /** Asks for a purge before that number, until a snapshot's measure has reached it. */
+  private Snapshot purgeUntil(long number, ToLongFunction<Snapshot> measure)
+      throws InterruptedException {
+    Snapshot snapshot;
+    do {
+      engine.post(worker -> worker.purgeBefore(number));
+      snapshot = outlasting(reader::poll).snapshot();
+    } while (measure.applyAsLong(snapshot) < number);
+    return snapshot;
+  }
+
+  /** The leader deletes those files too, but nobody knows when. */
+  private String purgeBucket(Snapshot snapshot) {
+    if (!(log.bucket().orElse(null) instanceof Bucket bucket)) {
+      return "";
+    }
+    // The log could else still drop that snapshot, and need the files again.
+    log.secureEnd(Streams.CONTROL, new ControlRecord.LeaderProbe().toBytes());
+    var _ = BaseFiles.deleteUnneeded(bucket, snapshot);
+    String ours = BaseFiles.prefixOf(snapshot.clusterId());
+    return bucket.sizes("").keySet().stream().allMatch(file -> file.startsWith(ours))
+        ? ""
+        : "The bucket's files whose names do not begin with %s are not this cluster's, and are not purged. A restore leaves those of the cluster before it.\n"
+            .formatted(ours);
   }
 
   /**
@@ -269,6 +298,11 @@ final class Purger {
     }
     while (reader.isWritingBaseBefore(snapshot.number())) {
       var _ = outlasting(reader::poll);
+    }
+    // Until a later base has replaced the earlier deltas, a layer may append their values again.
+    if (BasePlace.at(outlasting(reader::head).version(), log.bucket().isPresent())
+        == BasePlace.OWN_STREAM) {
+      var _ = purgeUntil(snapshot.number(), latest -> latest.base().number());
     }
     return snapshot;
   }

@@ -204,7 +204,8 @@ class BackupHistoryTest {
                 listing.codeHash(),
                 listing.releases(),
                 listing.bases(),
-                segments));
+                segments,
+                listing.layers()));
 
     assertThatThrownBy(() -> restore(OptionalLong.empty()))
         .isInstanceOf(BackupRefused.class)

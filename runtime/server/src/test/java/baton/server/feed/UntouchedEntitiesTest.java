@@ -15,6 +15,7 @@ import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import baton.server.archive.LogReader;
 import baton.server.archive.RetainedSnapshots;
+import baton.server.backup.LayeredHistory;
 import baton.server.filelog.FileLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -46,24 +48,46 @@ class UntouchedEntitiesTest {
       BitSet shard = Feed.shard(1, 2);
       for (int first = 1; first <= DELTAS; first++) {
         for (long mostHeldBytes : List.of(0L, 2_000L, Long.MAX_VALUE)) {
-          List<String> found = new ArrayList<>();
-          new UntouchedEntities(
-                  snapshots,
-                  latest,
-                  first,
-                  mostHeldBytes,
-                  (index, part, visitor) -> {
-                    for (Change change : snapshots.changes(index, part)) {
-                      visitor.visit(change);
-                    }
-                  })
-              .forEach(
-                  shard, each -> found.add(StateKey.decode(each.key()) + "=" + each.value()[0]));
-
-          assertThat(found).containsExactlyInAnyOrderElementsOf(writtenBefore(first, shard));
+          assertThat(untouched(snapshots, latest, first, mostHeldBytes, shard))
+              .containsExactlyInAnyOrderElementsOf(writtenBefore(first, shard));
         }
       }
     }
+  }
+
+  @Test
+  void soItDoesThroughLayersThatHaveAKeySeveralTimes() throws IOException {
+    LayeredHistory history = new LayeredHistory(Optional.empty());
+    Snapshot latest =
+        history.deltas(3).base().deltas(9).layer().deltas(9).layer().deltas(3).latest();
+    state.putAll(history.stateAt(latest.number()));
+    RetainedSnapshots snapshots =
+        new RetainedSnapshots(new LogReader(history.log, Duration.ZERO), latest);
+    BitSet shard = Feed.shard(1, 2);
+    for (int first = (int) latest.oldestKeptNumber() + 1; first <= latest.number(); first++) {
+      for (long mostHeldBytes : List.of(2_000L, Long.MAX_VALUE)) {
+        assertThat(untouched(snapshots, latest, first, mostHeldBytes, shard))
+            .containsExactlyInAnyOrderElementsOf(writtenBefore(first, shard));
+      }
+    }
+  }
+
+  private static List<String> untouched(
+      RetainedSnapshots snapshots, Snapshot latest, int first, long mostHeldBytes, BitSet shard)
+      throws IOException {
+    List<String> found = new ArrayList<>();
+    new UntouchedEntities(
+            snapshots,
+            latest,
+            first,
+            mostHeldBytes,
+            (index, part, visitor) -> {
+              for (Change change : snapshots.changes(index, part)) {
+                visitor.visit(change);
+              }
+            })
+        .forEach(shard, each -> found.add(StateKey.decode(each.key()) + "=" + each.value()[0]));
+    return found;
   }
 
   private List<String> writtenBefore(int delta, BitSet shard) {

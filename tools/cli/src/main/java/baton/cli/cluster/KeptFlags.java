@@ -72,6 +72,9 @@ final class KeptFlags {
           "--zone",
           "--effect-timeout",
           "--otlp-url",
+          "--bucket",
+          "--bucket-endpoint",
+          "--bucket-region",
           "--drain-seconds");
   private static final Set<String> OTHER_FILE_FLAGS =
       Set.of("--kafka-config", "--tls-cert", "--tls-key", "--rehearse");

@@ -145,6 +145,15 @@ final class BucketStore implements BackupStore {
   }
 
   @Override
+  public byte[] read(String name, long start, int length) throws IOException {
+    String range = "bytes=" + start + "-" + (start + length - 1);
+    return ask(
+        () ->
+            s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name).range(range))
+                .asByteArrayUnsafe());
+  }
+
+  @Override
   public Upload create(String name) {
     return new PartedUpload(name);
   }
@@ -172,8 +181,8 @@ final class BucketStore implements BackupStore {
         });
   }
 
-  /** The sizes of the files whose names begin with that text. */
-  private Map<String, Long> sizesOfNamesFrom(String start) throws IOException {
+  @Override
+  public Map<String, Long> sizesOfNamesFrom(String start) throws IOException {
     return ask(
         () -> {
           Map<String, Long> sizes = new HashMap<>();

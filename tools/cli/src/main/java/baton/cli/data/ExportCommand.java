@@ -87,13 +87,14 @@ public final class ExportCommand implements Callable<Integer> {
           "The last snapshot was cut in a replay that has not ended, and may differ from what was acknowledged; try again once the workers serve.");
     }
     try {
-      Export.write(reader, head, classesIn(reader.program(head.code())), folder, allowsUnreadable)
-          .forEach((name, count) -> notes.printf("%,12d %s%n", count, name));
+      Set<String> classes = classesIn(reader.program(head.code()));
+      Export.Result result = Export.write(reader, head, classes, folder, allowsUnreadable);
+      result.counts().forEach((name, count) -> notes.printf("%,12d %s%n", count, name));
+      return result.head().markAt(result.head().snapshot().position() - 1);
     } catch (Export.Incomplete incomplete) {
       throw new UsageException(
           incomplete.getMessage() + "; give --allow-unreadable to export the other entities.");
     }
-    return head.markAt(head.snapshot().position() - 1);
   }
 
   private Set<String> classesIn(Program program) {

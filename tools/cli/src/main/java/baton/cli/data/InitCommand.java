@@ -36,6 +36,9 @@ public final class InitCommand implements Callable<Integer> {
           "Give --log as HOST:PORT,..., or as ./%s for a new folder of `baton dev`."
               .formatted(log.where));
     }
+    if (log.bucket.isGiven()) {
+      throw new UsageException("Give --bucket to the workers. A new log has no base yet.");
+    }
     byte[] code = CompiledApplication.compile(application);
     if (!log.write(empty -> Founder.foundIfEmpty(empty, code))) {
       throw new UsageException(

@@ -44,14 +44,16 @@ final class LogOptions {
   String where;
 
   @Mixin TopicOptions topic = new TopicOptions();
+  @Mixin BucketOptions bucket = new BucketOptions();
 
   <T> T read(Work<LogReader, T> work) throws IOException {
     try {
       if (isKafka()) {
-        try (KafkaLog log = new KafkaLog(kafka())) {
+        try (KafkaLog log = new KafkaLog(kafka(), bucket.open())) {
           return work.with(new LogReader(log, TIMEOUT));
         }
       }
+      requireNoBucket();
       if (!Files.isDirectory(logFolder())) {
         throw new UsageException(
             where + " is neither HOST:PORT nor the data folder of `baton dev`.");
@@ -71,10 +73,11 @@ final class LogOptions {
     try {
       if (isKafka()) {
         Topic.prepare(kafka());
-        try (KafkaLog log = new KafkaLog(kafka())) {
+        try (KafkaLog log = new KafkaLog(kafka(), bucket.open())) {
           return work.to(log);
         }
       }
+      requireNoBucket();
       if (!Files.exists(Path.of(where)) && where.matches("[^/]*[,:].*|.*:\\d+[,/ ]*")) {
         throw new UsageException(
             where + " is neither HOST:PORT,... nor a likely name for a new folder.");
@@ -95,6 +98,13 @@ final class LogOptions {
   /** Such a word names a new folder, but may be a host whose port was left out. */
   boolean isBareNewName() {
     return !isKafka() && !where.contains("/") && !Files.exists(Path.of(where));
+  }
+
+  private void requireNoBucket() {
+    if (bucket.isGiven()) {
+      throw new UsageException(
+          "The log of `baton dev` keeps its bases itself; leave out --bucket.");
+    }
   }
 
   private boolean isKafka() {

@@ -31,6 +31,8 @@ final class PastOptions {
 
   @Mixin TopicOptions topic = new TopicOptions();
 
+  @Mixin BucketOptions bucket = new BucketOptions();
+
   @Mixin StoreOptions stores = new StoreOptions();
 
   boolean isGiven() {
@@ -49,6 +51,7 @@ final class PastOptions {
           LogOptions options = new LogOptions();
           options.where = log;
           options.topic = topic;
+          options.bucket = bucket;
           return options.read(reader -> work.with(new LogPast(reader)));
         });
   }

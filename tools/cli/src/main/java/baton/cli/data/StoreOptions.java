@@ -55,6 +55,14 @@ final class StoreOptions {
       }
       return folder;
     }
+    return bucketAt(place, "--s3-", "AWS_", ATTEMPT_TIMEOUT);
+  }
+
+  /**
+   * @param flags what the flags of the endpoint and the region begin with
+   * @param variables what the variables with the keys begin with
+   */
+  BucketStore bucketAt(String place, String flags, String variables, Duration attemptTimeout) {
     Matcher url = BUCKET_URL.matcher(place);
     if (!url.matches()) {
       throw new UsageException(place + " is not of the form s3://BUCKET/PREFIX.");
@@ -62,19 +70,26 @@ final class StoreOptions {
         || endpoint.getHost() == null
         || !endpoint.toString().matches("https?://.*")) {
       throw new UsageException(
-          place + " needs --s3-endpoint, such as https://s3.eu-west-1.amazonaws.com.");
+          place + " needs " + flags + "endpoint, such as https://s3.eu-west-1.amazonaws.com.");
     } else if (!region.matches("[\\w-]+")) {
-      throw new UsageException("--s3-region must be a name such as eu-west-1.");
+      throw new UsageException(flags + "region must be a name such as eu-west-1.");
     }
     ProcessResolver.preferListening(endpoint);
-    return new BucketStore(client(credentials()), url.group(1), (url.group(2) + "/").substring(1));
+    return new BucketStore(
+        client(credentials(variables), attemptTimeout),
+        url.group(1),
+        (url.group(2) + "/").substring(1));
+  }
+
+  S3Client client(AwsCredentials credentials) {
+    return client(credentials, ATTEMPT_TIMEOUT);
   }
 
   /**
    * Not every service knows Amazon's newer checksums and its chunked bodies, so they are off. What
    * is not set here, the SDK would take from variables that were meant for other programs.
    */
-  S3Client client(AwsCredentials credentials) {
+  private S3Client client(AwsCredentials credentials, Duration attemptTimeout) {
     return S3Client.builder()
         .endpointOverride(endpoint)
         .region(Region.of(region))
@@ -102,17 +117,18 @@ final class StoreOptions {
                             bodies
                                 .requestCompressionEnabled(false)
                                 .minimumCompressionThresholdInBytes(0))
-                    .apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
+                    .apiCallAttemptTimeout(attemptTimeout))
         .build();
   }
 
-  private static AwsCredentials credentials() {
-    String id = variable("AWS_ACCESS_KEY_ID");
-    String secret = variable("AWS_SECRET_ACCESS_KEY");
-    String token = variable("AWS_SESSION_TOKEN");
+  private static AwsCredentials credentials(String variables) {
+    String id = variable(variables + "ACCESS_KEY_ID");
+    String secret = variable(variables + "SECRET_ACCESS_KEY");
+    String token = variable(variables + "SESSION_TOKEN");
     if (id.isEmpty() || secret.isEmpty()) {
       throw new UsageException(
-          "Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to the bucket's keys.");
+          "Set %sACCESS_KEY_ID and %<sSECRET_ACCESS_KEY to the bucket's keys."
+              .formatted(variables));
     }
     return token.isEmpty()
         ? AwsBasicCredentials.create(id, secret)

@@ -2,6 +2,7 @@ package baton.cli.worker;
 
 import baton.cli.cluster.FolderOrigin;
 import baton.cli.cluster.WorkerFlagCheck;
+import baton.cli.data.BucketOptions;
 import baton.cli.effects.EffectOptions;
 import baton.command.Flags;
 import baton.command.HostNames;
@@ -12,6 +13,7 @@ import baton.command.StartTimes;
 import baton.command.TextFiles;
 import baton.command.TopicOptions;
 import baton.command.UsageException;
+import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LogUnavailable;
@@ -98,6 +100,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
   String zone = "";
 
   @Mixin TopicOptions topic = new TopicOptions();
+  @Mixin BucketOptions bucket = new BucketOptions();
 
   @Spec CommandSpec spec;
 
@@ -140,6 +143,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
     worker.effects.checkTimeout();
     var _ = worker.spans.collector();
     var _ = worker.samples();
+    var _ = worker.bucket.open();
     var _ = worker.tuning.applyTo(Settings.DEFAULT, worker.expectedWorkers, Long.MAX_VALUE);
   }
 
@@ -234,6 +238,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
     Optional<PeerTls> tls = loadPeerTls();
     Settings settings = tuning.applyTo(MemoryBounds.settings(), expectedWorkers);
     KafkaSettings kafka = topic.at(logNodes);
+    Optional<Bucket> bases = bucket.open();
     Flags.requireFreePorts(address, PeerIdentity.PORT_COUNT);
     Flags.requireFreePorts(HttpOptions.addressOf(httpSettings), 1);
     NativeLibraries.load();
@@ -246,7 +251,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
       StartTimes times = new StartTimes();
       times.ended("launch");
       // After a power loss the log takes longest to return, and the time until then is free.
-      KafkaLog log = new KafkaLog(kafka);
+      KafkaLog log = new KafkaLog(kafka, bases);
       Thread.ofPlatform().name("preload").daemon().start(() -> preload(log));
       HashDisk disk =
           HashDisk.open(

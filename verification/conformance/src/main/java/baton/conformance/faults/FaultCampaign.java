@@ -115,6 +115,24 @@ public final class FaultCampaign implements Callable<Integer> {
   }
 
   @Option(
+      names = "--layers",
+      description = "Writes many layers, to the log or to a bucket that fails, and purges.")
+  private boolean layers;
+
+  public FaultCampaign withLayers() {
+    layers = true;
+    return this;
+  }
+
+  /** One seed with layers. Throws at any violation. */
+  public Map<String, Long> runWithLayers(long seed) {
+    FaultSimulation simulation =
+        new FaultSimulation(seed, new CompiledWorkload(seed, traffic()), workerCount, null);
+    simulation.tryLayers();
+    return simulation.run();
+  }
+
+  @Option(
       names = "--lasting",
       description = "Has one fault last, such as a stalled disk, and requires progress meanwhile.")
   private boolean lasting;
@@ -184,6 +202,9 @@ public final class FaultCampaign implements Callable<Integer> {
           if (sizes) {
             simulation.leaveRoomForLargeEntities();
           }
+          if (layers) {
+            simulation.tryLayers();
+          }
           if (eager) {
             simulation.makeEager(random -> SettingsTable.all(RandomSchedulerTuning.next(random)));
           }
@@ -212,6 +233,7 @@ public final class FaultCampaign implements Callable<Integer> {
                     : " --" + traffic().name().toLowerCase(Locale.ROOT))
                 + (eager ? " --eager" : "")
                 + (cuts ? " --cuts" : "")
+                + (layers ? " --layers" : "")
                 + (lasting ? " --lasting" : "")
                 + " --trace --seed",
             seeds + ", no violation and no hang");

@@ -39,27 +39,18 @@ class SchedulerPlantedBugsTest {
 
   /** Seeds of a storm are short, and some of its bugs are rare. */
   private static final Map<String, Integer> MAX_SEEDS =
-      Map.of(
-          "RACES",
-          400,
-          "READS",
-          400,
-          "PENDING",
-          200,
-          "PATTERNS",
-          400,
-          "STORM",
-          1_500,
-          "FORECASTS",
-          20,
-          "TALLIES",
-          60,
-          "POLLS",
-          100,
-          "FILLS",
-          300,
-          "SPOOLS",
-          3_000);
+      Map.ofEntries(
+          Map.entry("RACES", 400),
+          Map.entry("READS", 400),
+          Map.entry("PENDING", 200),
+          Map.entry("PATTERNS", 400),
+          Map.entry("STORM", 1_500),
+          Map.entry("FORECASTS", 20),
+          Map.entry("TALLIES", 60),
+          Map.entry("POLLS", 100),
+          Map.entry("FILLS", 300),
+          Map.entry("LAYERS", 400),
+          Map.entry("SPOOLS", 3_000));
 
   /** Begins the name of a campaign under one {@link LastingFault}. */
   private static final String LASTING = "LASTING_";
@@ -142,6 +133,8 @@ class SchedulerPlantedBugsTest {
         try {
           if (campaign.equals("FILLS")) {
             new FillSimulation(seed).run();
+          } else if (campaign.equals("LAYERS")) {
+            new FaultCampaign().withPending().runWithLayers(seed);
           } else if (campaign.equals("SPOOLS")) {
             new SpoolSimulation(seed).run();
           } else if (campaign.equals(CUTS)) {

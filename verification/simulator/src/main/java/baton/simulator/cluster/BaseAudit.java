@@ -10,15 +10,15 @@ import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.state.Change;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
 /**
- * Checks a base as it is committed. The audit of the disks would see a wrong one only if some
- * worker had happened to restore from it.
+ * Checks a base or a layer as it is committed. The audit of the disks would see a wrong one only if
+ * some worker had happened to restore from it.
  */
 final class BaseAudit {
   private BaseAudit() {}
@@ -35,19 +35,31 @@ final class BaseAudit {
         "a base differs from the deltas that it replaces");
   }
 
+  /** Those of the base, its layers and the deltas after them, in the order in which they apply. */
+  static List<BlobRef> indexesOf(
+      Snapshot.Base base, Snapshot last, Function<BlobRef, byte[]> blobs) {
+    List<BlobRef> indexes = new ArrayList<>();
+    Function<BlobRef, SnapshotIndex> read = blobs.andThen(SnapshotIndex.CODEC::decode);
+    for (Snapshot at = last; at.number() > base.lastNumber(); ) {
+      indexes.add(at.recentIndexes().getFirst());
+      at = read.apply(indexes.getLast()).previous();
+    }
+    for (Snapshot.Base left = base; left.layers().isPresent(); ) {
+      indexes.add(left.lastIndex());
+      left = read.apply(indexes.getLast()).beneath().orElseThrow();
+    }
+    if (base.number() > 0) {
+      indexes.add(base.index());
+    }
+    return indexes.reversed();
+  }
+
   /** The stored keys and values that a restore from that base would give. */
   static Map<ByteBuffer, ByteBuffer> stateFrom(
       Snapshot.Base base, Snapshot last, Function<BlobRef, byte[]> blobs) {
-    Deque<SnapshotIndex> indexes = new ArrayDeque<>();
-    for (Snapshot at = last; at.number() > base.number(); at = indexes.getFirst().previous()) {
-      indexes.addFirst(SnapshotIndex.CODEC.decode(blobs.apply(at.recentIndexes().getFirst())));
-    }
-    if (base.number() > 0) {
-      indexes.addFirst(SnapshotIndex.CODEC.decode(blobs.apply(base.index())));
-    }
     Map<ByteBuffer, ByteBuffer> state = new HashMap<>();
-    for (SnapshotIndex index : indexes) {
-      for (SnapshotPart part : index.parts()) {
+    for (BlobRef index : indexesOf(base, last, blobs)) {
+      for (SnapshotPart part : SnapshotIndex.CODEC.decode(blobs.apply(index)).parts()) {
         for (Change change : Chunk.decode(blobs.apply(part.blobRef()))) {
           if (change.isDeletion() || change.dateMillis() < last.horizonMillis()) {
             state.remove(ByteBuffer.wrap(change.key()));

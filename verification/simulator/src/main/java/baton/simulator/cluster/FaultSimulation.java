@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -59,6 +60,7 @@ public final class FaultSimulation {
   private final Set<String> aimedPaths = new HashSet<>();
   private boolean crashesBeforeSnapshots;
   private long neededBudgetBytes;
+  private Optional<LayerTrials> layers = Optional.empty();
   private List<Submission.Call> possiblePoisonRequests = List.of();
 
   /**
@@ -165,6 +167,11 @@ public final class FaultSimulation {
     crashesBeforeSnapshots = true;
   }
 
+  /** Before {@link #run}: adds the {@link LayerTrials}. */
+  public void tryLayers() {
+    layers = Optional.of(new LayerTrials(seed, cluster, oracle));
+  }
+
   /** Before {@link #run}: gives the workers a budget that a request of up to a megabyte fits. */
   public void leaveRoomForLargeEntities() {
     cluster.settings =
@@ -188,12 +195,18 @@ public final class FaultSimulation {
       if (!possiblePoisonRequests.isEmpty()) {
         cluster.poisonRequests.chooseAmong(possiblePoisonRequests);
       }
-      suffer(drawFaults(), slowness::maybeInflict);
+      suffer(
+          drawFaults(),
+          micros -> {
+            slowness.maybeInflict(micros);
+            layers.ifPresent(trials -> trials.maybeMisdirect(micros));
+          });
       if (!possiblePoisonRequests.isEmpty()) {
         outlivePoisonRequests();
       }
     }
     recover();
+    layers.ifPresent(this::loseEveryDiskAndPurge);
     oracle.checkReads();
     new ReplayAudit(seed, eventLoop, oracle.fingerprintKey())
         .check(
@@ -228,6 +241,7 @@ public final class FaultSimulation {
     FaultInjector injector = new FaultInjector(cluster, oracle, clients);
     clients.sendOver(micros);
     beneath.accept(micros);
+    layers.ifPresent(trials -> trials.sufferFor(micros));
     cluster.log.spools().ifPresent(spools -> spools.sufferFor(micros));
     FaultSchedule schedule = new FaultSchedule(cluster, injector, faults, micros);
     schedule.start();
@@ -280,8 +294,20 @@ public final class FaultSimulation {
     clients.repeatAll();
     await("answered everything again", () -> clients.openCount() == 0);
     finishPending();
+    layers.ifPresent(trials -> await("finished the purge", () -> !trials.isPurging()));
     await("fallen quiet", this::staysQuiet);
     DiskAudit.checkDisks(cluster, oracle);
+  }
+
+  private void loseEveryDiskAndPurge(LayerTrials trials) {
+    cluster.machines.forEach(SimulatedMachine::stop);
+    cluster.machines.forEach(machine -> machine.disk.goBack(Integer.MAX_VALUE));
+    cluster.machines.forEach(SimulatedMachine::start);
+    await("come back on empty disks", this::staysQuiet);
+    DiskAudit.checkDisks(cluster, oracle);
+    trials.purge();
+    await("deleted the old files", () -> !trials.isPurging() && trials.hasOnlyNeededFiles());
+    await("fallen quiet after the purge", this::staysQuiet);
   }
 
   /** Every timer must get its wake, and every effect its answer. */

@@ -169,6 +169,11 @@ final class LogOracle {
     return snapshot.fingerprintKey();
   }
 
+  /** The latest, or null before the first. */
+  Snapshot snapshot() {
+    return snapshot;
+  }
+
   long snapshotNumber() {
     return snapshot.number();
   }
@@ -250,6 +255,10 @@ final class LogOracle {
           BaseAudit.check(next, this::bytesOf);
           eventLoop.count("bases_checked", 1);
           eventLoop.count("bases_of_several_slices", slicedNumber == next.base().number() ? 1 : 0);
+        } else if (snapshot != null && !next.base().equals(snapshot.base())) {
+          BaseAudit.check(next, this::bytesOf);
+          eventLoop.count(
+              next.base().lastIndex().isInBucket() ? "layers_in_a_bucket" : "layers_in_the_log", 1);
         }
         snapshot = next;
         if (next.generation() != auditedGeneration && !isSnapshotWithinABatch()) {
@@ -385,7 +394,10 @@ final class LogOracle {
     };
   }
 
-  private byte[] bytesOf(BlobRef blobRef) {
+  byte[] bytesOf(BlobRef blobRef) {
+    if (blobRef.isInBucket()) {
+      return log.bucket().orElseThrow().archived(blobRef);
+    }
     ByteWriter out = new ByteWriter();
     for (long offset : blobRef.offsets()) {
       byte[] fragment = log.archived(blobRef.stream(), offset);

@@ -58,6 +58,9 @@ final class SimulatedDisk implements Disk {
   /** Whether it claims that every third read would wait. */
   boolean isPagedOut;
 
+  /** It claims to hold this much more than it does. */
+  long extraLastingBytes;
+
   /** Whether it claims to have one step after another to do. */
   boolean isAlwaysBusy;
 
@@ -141,10 +144,11 @@ final class SimulatedDisk implements Disk {
 
   @Override
   public long lastingBytes(BitSet partitions) {
-    return contents.entrySet().stream()
-        .filter(entry -> partitions.get(Change.partitionOf(entry.getKey())))
-        .mapToLong(entry -> new Change(entry.getKey(), entry.getValue()).lastingBytes())
-        .sum();
+    return extraLastingBytes
+        + contents.entrySet().stream()
+            .filter(entry -> partitions.get(Change.partitionOf(entry.getKey())))
+            .mapToLong(entry -> new Change(entry.getKey(), entry.getValue()).lastingBytes())
+            .sum();
   }
 
   /** As early as it may, or else never. The real store waits for a compaction. */

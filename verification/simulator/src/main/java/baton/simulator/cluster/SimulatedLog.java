@@ -3,6 +3,8 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 
+import baton.engine.cluster.format.BlobRef;
+import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.LostRecords;
@@ -39,6 +41,9 @@ final class SimulatedLog {
 
   private SimulatedSpools.Observer spoolObserver = (_, _, _) -> {};
 
+  /** Null unless the cluster has one. */
+  private SimulatedBucket bucket;
+
   /** The chance of each kind of mishap, in each call. */
   double flakiness;
 
@@ -69,6 +74,8 @@ final class SimulatedLog {
   /** Likewise between a batch and its manifest. */
   Runnable inputObserver = () -> {};
 
+  Runnable trimObserver = () -> {};
+
   /** That of the median of the log nodes' clocks. */
   long wallSkewMillis;
 
@@ -95,6 +102,20 @@ final class SimulatedLog {
 
   Optional<SimulatedSpools> spools() {
     return Optional.ofNullable(spools);
+  }
+
+  /** Only the processes that start from now on have it. */
+  SimulatedBucket addBucket() {
+    bucket = new SimulatedBucket(eventLoop);
+    return bucket;
+  }
+
+  Optional<SimulatedBucket> bucket() {
+    return Optional.ofNullable(bucket);
+  }
+
+  boolean keeps(BlobRef blobRef) {
+    return blobRef.offsets().stream().allMatch(offset -> offset >= starts[blobRef.stream()]);
   }
 
   long wallMillis() {
@@ -186,7 +207,12 @@ final class SimulatedLog {
 
   /** Likewise, for a client that may be cut off from the streams alone, or from some spools. */
   Log connect(BooleanSupplier isCutOff, IntPredicate isCutFromSpool, Runnable timedOut) {
-    return new Connection(isCutOff, isCutFromSpool, timedOut);
+    return new Connection(isCutOff, isCutFromSpool, Optional.empty(), timedOut);
+  }
+
+  /** Likewise, for a client that may have been given the bucket. */
+  Log connect(BooleanSupplier isCutOff, Optional<Bucket> itsBucket, Runnable timedOut) {
+    return new Connection(isCutOff, _ -> isCutOff.getAsBoolean(), itsBucket, timedOut);
   }
 
   boolean isHealthy() {
@@ -210,13 +236,19 @@ final class SimulatedLog {
   private final class Connection implements Log {
     private final BooleanSupplier isCutOff;
     private final IntPredicate isCutFromSpool;
+    private final Optional<Bucket> itsBucket;
     private final Runnable timedOut;
     private final long[] confirmedEnds = new long[Streams.COUNT];
     private final long[] appendedEnds = new long[Streams.COUNT];
     private final LostRecords.Sample[] expected = new LostRecords.Sample[Streams.COUNT];
     private Consumer<LostRecords> lossListener = _ -> {};
 
-    Connection(BooleanSupplier isCutOff, IntPredicate isCutFromSpool, Runnable timedOut) {
+    Connection(
+        BooleanSupplier isCutOff,
+        IntPredicate isCutFromSpool,
+        Optional<Bucket> itsBucket,
+        Runnable timedOut) {
+      this.itsBucket = itsBucket;
       this.isCutOff = isCutOff;
       this.isCutFromSpool = isCutFromSpool;
       this.timedOut = timedOut;
@@ -352,7 +384,13 @@ final class SimulatedLog {
         eventLoop.count(
             Streams.isRestored(stream) ? "log_trims_of_deltas" : "log_trims_of_input", 1);
         starts[stream] = beforeOffset - kept;
+        trimObserver.run();
       }
+    }
+
+    @Override
+    public Optional<Bucket> bucket() {
+      return itsBucket;
     }
 
     @Override

@@ -42,6 +42,8 @@ final class SimulatedMachine {
   int newestVersion = ClusterVersion.NEWEST;
   long heapBytes = Long.MAX_VALUE;
   long cutFromLogUntil;
+  boolean isGivenTheBucket = true;
+  boolean hasAnotherBucket;
   long wallSkewMillis;
 
   /** How much of that skew it has spent asleep. */

@@ -86,7 +86,14 @@ final class SimulatedProcess implements Platform {
                 machine.number / cluster.workersPerMachine, eventLoop.random.nextLong()),
             machine.newestVersion);
     Log log =
-        cluster.log.connect(() -> eventLoop.now() < machine.cutFromLogUntil, () -> timedOut = true);
+        cluster.log.connect(
+            () -> eventLoop.now() < machine.cutFromLogUntil,
+            cluster
+                .log
+                .bucket()
+                .filter(_ -> machine.isGivenTheBucket)
+                .map(bucket -> bucket.connect(this::writesElsewhere, () -> timedOut = true)),
+            () -> timedOut = true);
     worker =
         new Worker(
             member,
@@ -95,6 +102,12 @@ final class SimulatedProcess implements Platform {
                 this, log, machine.disk, cluster.releases.withOnLoad(() -> hasLoaded = true)),
             (_, _) -> {});
     eventLoop.after(eventLoop.random.nextLong(Settings.TICK_MILLIS * MILLI), this::tick);
+  }
+
+  /** The leader's bucket is the cluster's, whichever it is. */
+  private boolean writesElsewhere() {
+    return machine.hasAnotherBucket
+        && worker.status().members().stream().limit(1).anyMatch(leader -> !leader.equals(member));
   }
 
   /** Stops every thread, as a signal or a collector does. */

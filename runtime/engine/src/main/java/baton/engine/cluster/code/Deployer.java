@@ -79,6 +79,10 @@ public final class Deployer {
     }
   }
 
+  public boolean isBusy() {
+    return !underWay().isEmpty();
+  }
+
   public void giveUpIfStuck() {
     underWay().forEach(Deployment::giveUpIfStuck);
   }

@@ -295,7 +295,7 @@ final class Deployment {
       Snapshot reviewed,
       Snapshot latest,
       long startedAt) {
-    if (reviewer.oldestNeededFor(reviewed) >= latest.oldestKeptNumber()) {
+    if (reviewer.canGoOnWith(reviewed, latest)) {
       attempt(review, reviewed, startedAt);
     } else if (++trimmedSearchCount < MAX_SEARCHES) {
       reviewer.abandonSearch();

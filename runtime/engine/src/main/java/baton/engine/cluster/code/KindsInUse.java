@@ -7,6 +7,7 @@ import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.cluster.storage.StateIndexes;
 import baton.engine.cluster.storage.TransferSteps;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
@@ -45,7 +46,7 @@ final class KindsInUse {
   KindsInUse(Log log, Snapshot snapshot, Program program, BitSet kinds) {
     this(
         log,
-        StateSearch.partsOf(log, snapshot),
+        StateIndexes.partsOf(log, snapshot),
         program.newLiveKindReader(),
         kinds,
         HOLDERS_AT_ONCE);

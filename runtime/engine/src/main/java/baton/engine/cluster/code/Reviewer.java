@@ -81,10 +81,13 @@ final class Reviewer {
     return stepCount;
   }
 
-  /** The snapshot from which a search of that one reads. It may go on from before its base. */
-  long oldestNeededFor(Snapshot reviewed) {
+  /**
+   * Whether the log keeps what a search of that snapshot reads. It may go on from before its base.
+   */
+  boolean canGoOnWith(Snapshot reviewed, Snapshot latest) {
     boolean goesOn = searchedCode != null && searchedThrough >= reviewed.oldestKeptNumber();
-    return Math.min(reviewed.base().number(), goesOn ? searchedThrough : Long.MAX_VALUE);
+    return latest.keepsStateOf(reviewed)
+        && (!goesOn || searchedThrough >= latest.oldestKeptNumber());
   }
 
   /** The next review may then be of a later snapshot. */

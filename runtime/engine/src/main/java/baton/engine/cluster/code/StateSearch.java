@@ -4,10 +4,9 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Log;
-import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.storage.Chunk;
-import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.cluster.storage.StateIndexes;
 import baton.engine.cluster.storage.TransferSteps;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
@@ -15,7 +14,6 @@ import baton.review.upgrade.SearchPlan;
 import baton.review.upgrade.StateTrial;
 import baton.steps.program.Program;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,22 +51,12 @@ public final class StateSearch {
 
   /** Over the whole state of that snapshot. */
   Pass through(Snapshot snapshot) {
-    return new Pass(partsOf(log, snapshot));
-  }
-
-  /** All that a snapshot consists of, oldest first. */
-  static List<SnapshotPart> partsOf(Log log, Snapshot snapshot) {
-    List<SnapshotPart> parts = new ArrayList<>();
-    if (snapshot.base().number() > 0) {
-      parts.addAll(SnapshotIndex.CODEC.decode(Blobs.read(log, snapshot.base().index())).parts());
-    }
-    parts.addAll(deltasAfter(log, snapshot.base().number(), snapshot));
-    return parts;
+    return new Pass(StateIndexes.partsOf(log, snapshot));
   }
 
   /** Over what was written between those two snapshots. */
   Pass between(long number, Snapshot last) {
-    return new Pass(deltasAfter(log, number, last));
+    return new Pass(StateIndexes.deltaPartsAfter(log, number, last));
   }
 
   /** Whether what was written between those two snapshots holds none. */
@@ -78,29 +66,11 @@ public final class StateSearch {
 
   /** The same, but it is also false if that would hold up the switch for too long. */
   public boolean allowsSwitchAt(long searchedThrough, Snapshot last) {
-    List<SnapshotPart> parts = deltasAfter(log, searchedThrough, last);
+    List<SnapshotPart> parts = StateIndexes.deltaPartsAfter(log, searchedThrough, last);
     boolean isShort =
         last.number() - searchedThrough <= DELTAS_ALWAYS_READ_AT_SWITCH
             || parts.stream().mapToLong(SnapshotPart::plainBytes).sum() <= MAX_BYTES_AT_SWITCH;
     return isShort && new Pass(parts).findsNone();
-  }
-
-  /** Oldest first. A quiet cluster has thousands of small deltas, so many are read at once. */
-  private static List<SnapshotPart> deltasAfter(Log log, long number, Snapshot last) {
-    List<SnapshotPart> parts = new ArrayList<>();
-    for (Snapshot snapshot = last; snapshot.number() > number; ) {
-      List<BlobRef> wanted =
-          snapshot.recentIndexes().stream().limit(snapshot.number() - number).toList();
-      if (wanted.isEmpty()) {
-        throw new LogUnavailable("the log lacks the deltas before snapshot " + snapshot.number());
-      }
-      for (byte[] bytes : Blobs.read(log, wanted)) {
-        SnapshotIndex index = SnapshotIndex.CODEC.decode(bytes);
-        parts.addAll(index.parts().reversed());
-        snapshot = index.previous();
-      }
-    }
-    return parts.reversed();
   }
 
   /** Only an entity's last form counts, unless there are too many to keep track of. */

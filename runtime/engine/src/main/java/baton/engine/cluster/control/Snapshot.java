@@ -7,10 +7,11 @@ import baton.engine.state.Partitioner;
 import baton.steps.bytes.Tag;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The commit record of a snapshot. It describes the state of every partition at one position, as a
- * full copy (the base) and the incremental snapshots after it (the deltas).
+ * full copy with its {@link Layers} (the base) and the incremental snapshots after it (the deltas).
  *
  * @param fingerprintKey the secret behind the fingerprints in request records. A cluster that is
  *     restored from a backup has a new ID, but keeps this.
@@ -20,7 +21,9 @@ import java.util.List;
  * @param recentIndexes the indexes of the last few deltas, newest first; each leads further back
  * @param streamOffsets for each stream, an offset that everything written after this cut lies
  *     beyond
- * @param spare the base before. Deltas after it are kept, for restores that are still reading them.
+ * @param spare the base as it was before its last layer, or else the base before. It and the deltas
+ *     after it are kept, for restores that are still reading them.
+ * @param bytesSinceBase of the deltas since the full copy, even those that are now in layers
  * @param storedKinds every class and constant that this or any earlier state may hold, as the
  *     application numbers them. A deploy may remove the others.
  * @param checkpoints oldest first, and empty unless {@code keepFeedSeconds} is set
@@ -61,8 +64,41 @@ public record Snapshot(
       @Tag(1) long number,
       @Tag(2) BlobRef index,
       @Tag(3) long bytes,
-      @Tag(4) List<Long> streamOffsets) {
+      @Tag(4) List<Long> streamOffsets,
+      @Tag(value = 5, since = ClusterVersion.V0_4_0) Optional<Layers> layers) {
     public static final Base EMPTY = new Base(0, BlobRef.NONE, 0, NO_MARKS);
+
+    public Base(long number, BlobRef index, long bytes, List<Long> streamOffsets) {
+      this(number, index, bytes, streamOffsets, Optional.empty());
+    }
+
+    public Base with(Layers all) {
+      return new Base(number, index, bytes, streamOffsets, Optional.of(all));
+    }
+
+    /** A restore from it needs the deltas after the snapshot of this number. */
+    public long lastNumber() {
+      return layers.map(Layers::number).orElse(number);
+    }
+
+    /** The top layer's, or else the full copy's. */
+    public BlobRef lastIndex() {
+      return layers.map(Layers::index).orElse(index);
+    }
+
+    /** Before compression, with its layers. */
+    public long totalBytes() {
+      return bytes + layers.map(Layers::bytes).orElse(0L);
+    }
+
+    /** Neither it nor the deltas after it need anything of that stream before this offset. */
+    public long firstNeededOffset(int stream) {
+      return layers
+          .filter(_ -> stream != Streams.BASES)
+          .map(Layers::streamOffsets)
+          .orElse(streamOffsets)
+          .get(stream);
+    }
   }
 
   /** The empty state that a cluster is born with. Its ID must be random, and secret. */
@@ -106,11 +142,29 @@ public record Snapshot(
     return micros > 0 && micros < MAX_RESTORE_MICROS ? micros : 0;
   }
 
-  /** The log keeps every base and delta of this number or a later one. */
+  /** Of the deltas that no layer has. */
+  public long unmergedBytes() {
+    return bytesSinceBase - base.layers().map(Layers::deltaBytes).orElse(0L);
+  }
+
+  /** The log keeps every delta of this number or a later one. */
   public long oldestKeptNumber() {
-    return checkpoints.isEmpty()
-        ? spare.number()
-        : Math.min(spare.number(), checkpoints.getFirst().number());
+    return Math.min(spare.lastNumber(), firstCheckpointNumber());
+  }
+
+  /** Every base of this number or a later one is kept, with its layers. */
+  public long oldestBaseNumber() {
+    return Math.min(spare.number(), firstCheckpointNumber());
+  }
+
+  /** Whether all that an earlier snapshot consists of is still kept. */
+  public boolean keepsStateOf(Snapshot earlier) {
+    return earlier.base.number() >= oldestBaseNumber()
+        && earlier.base.lastNumber() >= oldestKeptNumber();
+  }
+
+  private long firstCheckpointNumber() {
+    return checkpoints.isEmpty() ? Long.MAX_VALUE : checkpoints.getFirst().number();
   }
 
   /** The log keeps the input that follows the snapshot of this number. */

@@ -1,5 +1,6 @@
 package baton.engine.cluster.format;
 
+import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
@@ -14,9 +15,15 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.zip.CRC32C;
 
-/** Keeps byte strings of any size in the log. Everything here blocks, so it belongs in a job. */
+/**
+ * Keeps byte strings of any size in the log or its bucket. Everything here blocks, so it belongs in
+ * a job.
+ */
 public final class Blobs {
   private static final int FULL_READ_BYTES = 2 * Log.MAX_RECORD_BYTES;
+
+  /** Reading this much from a bucket takes less time than another request. */
+  private static final int MAX_SKIPPED_BYTES = 512 << 10;
 
   private Blobs() {}
 
@@ -40,11 +47,32 @@ public final class Blobs {
     return blobRefs;
   }
 
+  /** Writes them all to one new file of the bucket, whose name begins with the prefix. */
+  public static List<BlobRef> writeFile(Log log, String prefix, List<byte[]> blobs) {
+    if (blobs.isEmpty()) {
+      return List.of();
+    }
+    ByteWriter all = new ByteWriter(blobs.stream().mapToInt(blob -> blob.length).sum());
+    blobs.forEach(blob -> all.writeRaw(blob, 0, blob.length));
+    String name = bucketOf(log).write(prefix, all.toByteArray());
+    List<BlobRef> blobRefs = new ArrayList<>();
+    long start = 0;
+    for (byte[] blob : blobs) {
+      blobRefs.add(new BlobRef(0, List.of(), blob.length, checksum(blob, 0), name, start));
+      start += blob.length;
+    }
+    return blobRefs;
+  }
+
+  public static Bucket bucketOf(Log log) {
+    return log.bucket().orElseThrow(() -> new LogUnavailable(Log.NEEDS_BUCKET));
+  }
+
   public static byte[] read(Log log, BlobRef blobRef) {
     return read(log, List.of(blobRef)).getFirst();
   }
 
-  /** Reads them all with one call for each stream. */
+  /** Reads them all with one call for each stream, and for each stretch of a file. */
   public static List<byte[]> read(Log log, List<BlobRef> blobRefs) {
     Map<Integer, TreeSet<Long>> wanted = new TreeMap<>();
     for (BlobRef blobRef : blobRefs) {
@@ -54,7 +82,11 @@ public final class Blobs {
     }
     Map<Integer, Map<Long, byte[]>> found = new HashMap<>();
     wanted.forEach((stream, offsets) -> found.put(stream, fetch(log, stream, offsets)));
-    return blobRefs.stream().map(blobRef -> join(blobRef, found.get(blobRef.stream()))).toList();
+    Map<BlobRef, byte[]> inFiles = new HashMap<>();
+    stretchesOf(blobRefs).forEach(stretch -> readStretch(bucketOf(log), stretch, inFiles));
+    return blobRefs.stream()
+        .map(each -> each.isInBucket() ? inFiles.get(each) : join(each, found.get(each.stream())))
+        .toList();
   }
 
   /** The bytes of each payload, whether it is inline or in the log, in no particular order. */
@@ -127,6 +159,46 @@ public final class Blobs {
     return byOffset;
   }
 
+  /** Groups the blobs that lie close together in a file of the bucket, each in order. */
+  private static List<List<BlobRef>> stretchesOf(List<BlobRef> blobRefs) {
+    List<List<BlobRef>> stretches = new ArrayList<>();
+    BlobRef last = BlobRef.NONE;
+    for (BlobRef next :
+        blobRefs.stream()
+            .filter(BlobRef::isInBucket)
+            .sorted(Comparator.comparing(BlobRef::file).thenComparingLong(BlobRef::start))
+            .toList()) {
+      if (!next.file().equals(last.file())
+          || next.start() > last.start() + last.length() + MAX_SKIPPED_BYTES) {
+        stretches.add(new ArrayList<>());
+      }
+      stretches.getLast().add(next);
+      last = next;
+    }
+    return stretches;
+  }
+
+  private static void readStretch(Bucket bucket, List<BlobRef> stretch, Map<BlobRef, byte[]> into) {
+    String file = stretch.getFirst().file();
+    long first = stretch.getFirst().start();
+    int length = Math.toIntExact(stretch.getLast().start() + stretch.getLast().length() - first);
+    byte[] bytes = bucket.read(file, first, length);
+    for (BlobRef blobRef : stretch) {
+      int from = (int) Math.min(bytes.length, blobRef.start() - first);
+      byte[] blob =
+          Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + blobRef.length()));
+      if (!isIntact(blob, blobRef)) {
+        throw new LogUnavailable(
+            "the bucket's file %s is damaged at byte %d".formatted(file, blobRef.start()));
+      }
+      into.put(blobRef, blob);
+    }
+  }
+
+  private static boolean isIntact(byte[] blob, BlobRef blobRef) {
+    return blob.length == blobRef.length() && checksum(blob, 0) == blobRef.checksum();
+  }
+
   private static byte[] join(BlobRef blobRef, Map<Long, byte[]> fragments) {
     byte[] blob;
     if (blobRef.offsets().size() == 1) {
@@ -138,7 +210,7 @@ public final class Blobs {
       }
       blob = joined.toByteArray();
     }
-    if (blob.length != blobRef.length() || checksum(blob, 0) != blobRef.checksum()) {
+    if (!isIntact(blob, blobRef)) {
       throw new LogUnavailable(
           "the log's stream %d is damaged at offsets %s"
               .formatted(blobRef.stream(), blobRef.offsets()));

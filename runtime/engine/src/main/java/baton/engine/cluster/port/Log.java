@@ -2,6 +2,7 @@ package baton.engine.cluster.port;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -16,6 +17,9 @@ public interface Log {
   String IS_EMPTY =
       "the log is empty. If the cluster has served before, check --log, --topic and each log node's"
           + " folder, or fill the log with `baton restore`. To begin a new cluster, run `baton init`";
+
+  /** Why a process that has no {@link #bucket} cannot go on. */
+  String NEEDS_BUCKET = "the cluster keeps its bases in a bucket, so this process needs --bucket";
 
   /** A record and its place in its stream. */
   record Entry(long offset, byte[] bytes) {}
@@ -102,6 +106,11 @@ public interface Log {
    */
   default List<Integer> prepareSpools() {
     return List.of();
+  }
+
+  /** Does not block. Where bases lie, if the operator has given this process such a place. */
+  default Optional<Bucket> bucket() {
+    return Optional.empty();
   }
 
   /** Does not block. Returns a new connection to that log node's spool. */

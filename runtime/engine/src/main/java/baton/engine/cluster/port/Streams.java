@@ -17,6 +17,12 @@ public final class Streams {
   public static final int OBJECTIONS = 8;
 
   private static final int FIRST_STATE = 9;
+
+  /**
+   * From cluster version 17, bases and their layers, so that deltas can be trimmed without them.
+   */
+  public static final int BASES = 11;
+
   public static final int COUNT = 12;
 
   private Streams() {}
@@ -26,7 +32,13 @@ public final class Streams {
     return FIRST_INPUT + Math.floorMod(choice, OBJECTIONS - FIRST_INPUT);
   }
 
-  /** One of the streams for parts of deltas and bases. */
+  /** One of the streams for parts of deltas, in a cluster of that version. */
+  public static int delta(int choice, int version) {
+    int end = version < ClusterVersion.V0_4_0 ? COUNT : BASES;
+    return FIRST_STATE + Math.floorMod(choice, end - FIRST_STATE);
+  }
+
+  /** One of the streams that had the parts of both deltas and bases before cluster version 17. */
   public static int state(int choice) {
     return FIRST_STATE + Math.floorMod(choice, COUNT - FIRST_STATE);
   }

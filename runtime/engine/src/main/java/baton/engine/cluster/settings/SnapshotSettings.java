@@ -11,7 +11,8 @@ import baton.steps.Range;
  * @param maxUncutBytes no batch opens while a worker has this much changed state that no snapshot
  *     has been started on.
  * @param minBytesBetweenBases a base is written once the deltas since the last have this size, and
- *     the two together are three times as large as that base and as the state.
+ *     the two together are three times as large as that base and as the state. A layer needs this
+ *     much in the deltas since the last.
  * @param trimMillis the least time between two trims of the log.
  */
 public record SnapshotSettings(
@@ -27,7 +28,14 @@ public record SnapshotSettings(
         int snapshotRequests,
     @Range(min = 1 << 8, max = Range.HEAP) long maxUncutBytes,
     @Range(min = 1 << 10, max = 1L << 50) long minBytesBetweenBases,
-    @Help("How fast the whole cluster writes a base, so that the log has room for batches.")
+    @Help(
+            "The least time between two layers of a base. With a bucket, the log keeps the deltas of "
+                + "one to three such times.")
+        @Range(min = 0)
+        int layerMillis,
+    @Help(
+            "How fast the whole cluster writes a base, so that the log has room for batches. To a "
+                + "bucket, each four workers write this fast.")
         @Range(min = 1 << 16, max = 1L << 40)
         long baseBytesPerSecond,
     @Range(min = Settings.TICK_MILLIS) int trimMillis,
@@ -50,6 +58,7 @@ public record SnapshotSettings(
           /* snapshotRequests= */ 2_000,
           /* maxUncutBytes= */ 128 << 20,
           /* minBytesBetweenBases= */ 256 << 20,
+          /* layerMillis= */ 60_000,
           /* baseBytesPerSecond= */ 100 << 20,
           /* trimMillis= */ 5_000,
           /* keepFeedSeconds= */ 0,
@@ -62,6 +71,7 @@ public record SnapshotSettings(
         snapshotRequests,
         maxUncutBytes,
         minBytesBetweenBases,
+        layerMillis,
         baseBytesPerSecond,
         trimMillis,
         keepFeedSeconds,

@@ -4,10 +4,12 @@ import static baton.engine.cluster.support.WorkerClock.NEVER;
 
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
-import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.SnapshotSettings;
+import baton.engine.cluster.storage.BaseFiles;
+import baton.engine.cluster.storage.BasePlace;
 import baton.engine.cluster.storage.BaseReader;
 import baton.engine.cluster.storage.Chunk;
+import baton.engine.cluster.storage.LayerReader;
 import baton.engine.cluster.storage.LocalSnapshotStore;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.cluster.support.Jobs;
@@ -15,14 +17,17 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message.Report;
 import baton.engine.cluster.wire.Message.Task;
+import baton.engine.cluster.wire.Message.WriteBase;
+import baton.engine.cluster.wire.Message.WriteLayer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
- * Writes this worker's part of a base, which is a full copy of the state that lets the log be
- * trimmed. It copies the partitions from its disk to the log a few megabytes at a time, at a
- * limited rate.
+ * Writes this worker's part of a base, which is a full copy of its partitions from its disk, or of
+ * a layer, which merges their latest deltas. Either lets the log be trimmed. It goes a few
+ * megabytes at a time, at a limited rate.
  *
  * <p>The log may take far less than that rate. So the size of an append follows how long the last
  * one took, and a failure costs only that append. It is no sign that the worker is cut off: batches
@@ -36,11 +41,14 @@ public final class BaseWriter {
 
   private static final long MIN_APPEND_BYTES = 256 << 10;
 
-  /** Deltas queue behind an append, so each should take between half of this and all of it. */
+  /** Other appends queue behind one, so each should take between half of this and all of it. */
   private static final long SLOW_APPEND_MILLIS = 600;
 
   /** Lets what is left of a failed append drain from the link. */
   private static final long PAUSE_MILLIS = 500;
+
+  /** A bucket takes any rate, so there the limit only leaves each worker most of its cores. */
+  private static final int WORKERS_THAT_SHARE_A_BUCKETS_RATE = 4;
 
   private final SnapshotSettings settings;
   private final WorkerClock clock;
@@ -49,22 +57,17 @@ public final class BaseWriter {
   private final Jobs jobs;
   private final LocalSnapshotStore localStore;
   private final ReportAggregator reports;
+  private final long clusterId;
+  private final int version;
   private final int self;
   private final int workerCount;
   private final BitSet owned;
   private final long stepBytes;
-  private final List<SnapshotPart> parts = new ArrayList<>();
-  private final List<Chunk> unappended = new ArrayList<>();
   private long appendBytes = MIN_APPEND_BYTES;
   private int failureCount;
-  private boolean isLastStep;
-  private long stepStartedAt;
-  private long number;
-  private BitSet slice;
-  private long nextStepAt = NEVER;
 
-  /** Null until the first step of a slice. */
-  private BaseReader reader;
+  /** Null while there is none. A base takes the place of a layer that is under way. */
+  private Writing writing;
 
   public BaseWriter(
       SnapshotSettings settings,
@@ -74,7 +77,8 @@ public final class BaseWriter {
       Jobs jobs,
       MemberChannel channel,
       LocalSnapshotStore localStore,
-      ReportAggregator reports) {
+      ReportAggregator reports,
+      long clusterId) {
     this.settings = settings;
     this.clock = clock;
     this.log = log;
@@ -82,101 +86,209 @@ public final class BaseWriter {
     this.jobs = jobs;
     this.localStore = localStore;
     this.reports = reports;
+    this.clusterId = clusterId;
+    version = channel.roster().version();
     self = channel.self();
     workerCount = channel.roster().size();
     owned = channel.roster().assignments().get(self).owned();
     stepBytes = Math.clamp(settings.maxUncutBytes() / STEPS_IN_THE_UNCUT_BYTES, 1, MAX_STEP_BYTES);
   }
 
-  /**
-   * Starts a slice of a base. The workers' first steps are staggered, so that they do not all write
-   * at once.
-   */
-  public void write(long snapshotNumber, BitSet partitions) {
-    slice = (BitSet) owned.clone();
-    slice.and(partitions);
-    number = snapshotNumber;
-    nextStepAt = clock.now() + millisFor(self * stepBytes);
+  public void write(WriteBase order) {
+    writing = new Slice(order);
   }
 
-  public void tick() {
-    if (clock.now() < nextStepAt || localStore.lowestWatermark(owned) < number) {
-      return;
+  public void write(WriteLayer order) {
+    writing = new Layer(order);
+  }
+
+  /** While it holds layers, none is finished, and so the log keeps the latest deltas. */
+  public void tick(boolean holdsLayers) {
+    if (writing != null
+        && clock.now() >= writing.nextStepAt
+        && !(holdsLayers && writing instanceof Layer)) {
+      writing.goOn();
     }
-    nextStepAt = NEVER;
-    if (!unappended.isEmpty()) {
-      append();
-      return;
-    }
-    if (reader == null) {
-      reader = new BaseReader(disk, slice, localStore.horizonMillis(), stepBytes);
-    }
-    BaseReader running = reader;
-    long startedAt = clock.now();
-    jobs.insist(
-        _ -> running.next(),
-        step -> {
-          unappended.addAll(step.chunks());
-          isLastStep = step.isLast();
-          stepStartedAt = startedAt;
-          append();
-        });
   }
 
   /** Call it when the generation ends. */
   public void close() {
-    if (reader != null) {
-      reader.cancel();
+    if (writing instanceof Slice slice && slice.reader != null) {
+      slice.reader.cancel();
     }
-  }
-
-  private void append() {
-    if (unappended.isEmpty()) {
-      endStep();
-      return;
-    }
-    int count = 0;
-    for (long bytes = 0; count < unappended.size() && bytes < appendBytes; count++) {
-      bytes += unappended.get(count).bytes().length;
-    }
-    List<Chunk> chunks = List.copyOf(unappended.subList(0, count));
-    int stream = Streams.state(self + failureCount);
-    long startedAt = clock.now();
-    jobs.attempt(
-        () -> Chunk.appendAll(log, stream, chunks),
-        written -> {
-          parts.addAll(written);
-          unappended.subList(0, chunks.size()).clear();
-          long millis = clock.now() - startedAt;
-          if (millis > SLOW_APPEND_MILLIS) {
-            resize(appendBytes / 2);
-          } else if (millis < SLOW_APPEND_MILLIS / 2 && !unappended.isEmpty()) {
-            resize(2 * appendBytes);
-          }
-          append();
-        },
-        () -> {
-          failureCount++;
-          resize(appendBytes / 2);
-          nextStepAt = clock.now() + PAUSE_MILLIS;
-        });
   }
 
   private void resize(long bytes) {
     appendBytes = Math.clamp(bytes, MIN_APPEND_BYTES, MAX_STEP_BYTES);
   }
 
-  private void endStep() {
-    if (isLastStep) {
-      reports.add(self, new Report(Task.BASE, number, List.copyOf(parts)));
-      parts.clear();
-      reader = null;
-    } else {
-      nextStepAt = stepStartedAt + millisFor(workerCount * stepBytes);
+  /** The time in which that many workers may each write a step. */
+  private long millisForSteps(int count) {
+    return 1_000 * count * stepBytes / settings.baseBytesPerSecond();
+  }
+
+  private abstract class Writing {
+    final BaseFiles files;
+    final List<SnapshotPart> parts = new ArrayList<>();
+    long nextStepAt;
+    long stepStartedAt;
+    private final List<Chunk> unwritten = new ArrayList<>();
+    private boolean isLastStep;
+
+    Writing(boolean isToBucket, long baseNumber, long number) {
+      files = new BaseFiles(log, BasePlace.at(version, isToBucket), clusterId, baseNumber, number);
+    }
+
+    abstract boolean canRead();
+
+    /** Returns the work for a job. */
+    abstract Supplier<BaseReader.Step> nextStep();
+
+    abstract long nextStepDueAt();
+
+    abstract Report report();
+
+    void goOn() {
+      if (!unwritten.isEmpty()) {
+        nextStepAt = NEVER;
+        append();
+      } else if (canRead()) {
+        nextStepAt = NEVER;
+        stepStartedAt = clock.now();
+        jobs.attempt(
+            nextStep(),
+            step -> {
+              unwritten.addAll(step.chunks());
+              isLastStep = step.isLast();
+              append();
+            },
+            () -> nextStepAt = clock.now() + PAUSE_MILLIS);
+      }
+    }
+
+    private void append() {
+      if (writing != this) {
+        return;
+      } else if (unwritten.isEmpty()) {
+        endStep();
+        return;
+      }
+      long mostBytes = files.place() == BasePlace.BUCKET ? MAX_STEP_BYTES : appendBytes;
+      int count = 0;
+      for (long bytes = 0; count < unwritten.size() && bytes < mostBytes; count++) {
+        bytes += unwritten.get(count).bytes().length;
+      }
+      List<Chunk> chunks = List.copyOf(unwritten.subList(0, count));
+      int choice = self + failureCount;
+      long startedAt = clock.now();
+      jobs.attempt(
+          () -> files.writeParts(chunks, choice),
+          written -> {
+            parts.addAll(written);
+            unwritten.subList(0, chunks.size()).clear();
+            long millis = clock.now() - startedAt;
+            if (millis > SLOW_APPEND_MILLIS) {
+              resize(appendBytes / 2);
+            } else if (millis < SLOW_APPEND_MILLIS / 2 && !unwritten.isEmpty()) {
+              resize(2 * appendBytes);
+            }
+            append();
+          },
+          () -> {
+            failureCount++;
+            resize(appendBytes / 2);
+            nextStepAt = clock.now() + PAUSE_MILLIS;
+          });
+    }
+
+    private void endStep() {
+      if (isLastStep) {
+        writing = null;
+        reports.add(self, report());
+      } else {
+        nextStepAt = nextStepDueAt();
+      }
     }
   }
 
-  private long millisFor(long bytes) {
-    return 1_000 * bytes / settings.baseBytesPerSecond();
+  /** The workers' first steps are staggered, so that they do not all write at once. */
+  private final class Slice extends Writing {
+    private final BitSet partitions = (BitSet) owned.clone();
+    private final int sharerCount;
+
+    /** Null until the first step. */
+    private BaseReader reader;
+
+    Slice(WriteBase order) {
+      super(order.isToBucket(), order.number(), order.number());
+      partitions.and(order.partitions());
+      sharerCount =
+          order.isToBucket()
+              ? Math.min(workerCount, WORKERS_THAT_SHARE_A_BUCKETS_RATE)
+              : workerCount;
+      nextStepAt = clock.now() + millisForSteps(self % sharerCount);
+    }
+
+    @Override
+    boolean canRead() {
+      return localStore.lowestWatermark(owned) >= files.number();
+    }
+
+    @Override
+    Supplier<BaseReader.Step> nextStep() {
+      if (reader == null) {
+        reader = new BaseReader(disk, partitions, localStore.horizonMillis(), stepBytes);
+      }
+      return reader::next;
+    }
+
+    @Override
+    long nextStepDueAt() {
+      return stepStartedAt + millisForSteps(sharerCount);
+    }
+
+    @Override
+    Report report() {
+      return new Report(Task.BASE, files.number(), List.copyOf(parts));
+    }
+  }
+
+  /** It goes at the rate of a base in the log, or faster if it would else fall behind. */
+  private final class Layer extends Writing {
+    private final LayerReader reader;
+    private final long startedAt = clock.now();
+    private final long mostMillis;
+
+    Layer(WriteLayer order) {
+      super(order.isToBucket(), order.baseNumber(), order.last().number());
+      reader =
+          new LayerReader(
+              log, owned, order.afterNumber(), order.last(), stepBytes, disk.hashSeed());
+      mostMillis = order.mostMillis();
+      nextStepAt = startedAt + Math.min(millisForSteps(self), mostMillis / 4 * self / workerCount);
+    }
+
+    @Override
+    boolean canRead() {
+      return true;
+    }
+
+    @Override
+    Supplier<BaseReader.Step> nextStep() {
+      return reader::next;
+    }
+
+    @Override
+    long nextStepDueAt() {
+      return Math.min(
+          stepStartedAt + millisForSteps(workerCount),
+          startedAt + (long) (reader.progress() * mostMillis));
+    }
+
+    @Override
+    Report report() {
+      return new Report(
+          Task.LAYER, files.number(), List.copyOf(parts.reversed()), reader.datedBytes());
+    }
   }
 }

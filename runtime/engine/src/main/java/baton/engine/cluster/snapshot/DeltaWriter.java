@@ -221,8 +221,9 @@ public final class DeltaWriter {
 
   private void append(long number, IntFunction<List<SnapshotPart>> toStream) {
     int choice = channel.self();
+    int version = channel.roster().version();
     jobs.insist(
-        failures -> toStream.apply(Streams.state(choice + failures)),
+        failures -> toStream.apply(Streams.delta(choice + failures, version)),
         parts -> {
           unsent = new Report(Task.DELTA, number, parts, disk.lastingBytes(owned));
           diskProgressed();

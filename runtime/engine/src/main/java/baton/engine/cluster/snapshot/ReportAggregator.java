@@ -20,9 +20,9 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
- * Collects reports that a restore, a delta or a base is finished. Once this worker and all its
- * children in the tree have reported, it sends one combined report to its parent. Only one task of
- * each kind is under way at a time.
+ * Collects reports that a restore, a delta, a base or a layer is finished. Once this worker and all
+ * its children in the tree have reported, it sends one combined report to its parent. Only one task
+ * of each kind is under way at a time, so a later one means that the one before was given up.
  */
 public final class ReportAggregator {
   private static final int TIMEOUT_FACTOR = 3;
@@ -30,6 +30,7 @@ public final class ReportAggregator {
   private static final class PartialReport {
     final Set<Integer> missing = new TreeSet<>();
     final List<SnapshotPart> parts = new ArrayList<>();
+    long number;
     long lastingBytes;
     KindSet storedKinds = KindSet.EMPTY;
     long mostReportedAt = NEVER;
@@ -53,7 +54,14 @@ public final class ReportAggregator {
   }
 
   public void add(int worker, Report report) {
-    PartialReport partial = partials.computeIfAbsent(report.task(), _ -> expectAll());
+    PartialReport partial =
+        partials.compute(
+            report.task(),
+            (_, old) ->
+                old == null || old.number < report.number() ? expectAll(report.number()) : old);
+    if (partial.number > report.number()) {
+      return;
+    }
     partial.missing.remove(worker);
     partial.parts.addAll(report.parts());
     partial.lastingBytes += report.lastingBytes();
@@ -92,8 +100,9 @@ public final class ReportAggregator {
     }
   }
 
-  private PartialReport expectAll() {
+  private PartialReport expectAll(long number) {
     PartialReport partial = new PartialReport();
+    partial.number = number;
     partial.missing.add(channel.self());
     partial.missing.addAll(channel.children());
     return partial;

@@ -17,7 +17,6 @@ import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.port.ClusterVersion;
-import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.scheduling.CutPoint;
@@ -33,7 +32,6 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message.HurryDeltas;
 import baton.engine.cluster.wire.Message.SnapshotCommitted;
-import baton.engine.cluster.wire.Message.WriteBase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,18 +42,12 @@ import java.util.stream.Stream;
 
 /**
  * The leader's part in snapshots. It orders each one, collects the workers' reports, writes the
- * index of their parts, and records the snapshot in the control log. It also decides when a base is
- * due. At most one delta and one base are under way.
+ * index of their parts, and records the snapshot in the control log. At most one is under way. The
+ * next one commits what the {@link BaseCoordinator} has finished.
  */
 public final class SnapshotCoordinator {
-  /** A part takes a restore at least as long as reading this many bytes, however small it is. */
-  private static final int PART_COST_BYTES = 4096;
-
-  /** Likewise a delta, so that a trickle of requests does not build an endless chain. */
+  /** Each delta counts for a least size, so that a trickle of requests builds no endless chain. */
   private static final int MAX_DELTAS_ON_A_SMALL_BASE = 1024;
-
-  /** How many times the size of the state a restore may have to read, before a base is due. */
-  private static final int MAX_READ_FOR_A_RESTORED_BYTE = 3;
 
   private static final int MAX_SNAPSHOTS_IN_A_PERIOD = 5;
 
@@ -95,6 +87,7 @@ public final class SnapshotCoordinator {
   private final Ordering ordering;
   private final Supplier<Quarantine> quarantine;
   private final LogTrimmer trimmer;
+  private final BaseCoordinator bases;
   private final long periodMillis;
   private Snapshot latest;
   private Draft draft;
@@ -107,25 +100,8 @@ public final class SnapshotCoordinator {
   /** Those of the latest snapshot's draft. All input since was written later. */
   private List<Long> inputEpochs = ReferenceCheck.UNKNOWN_EPOCHS;
 
-  /** The streams' epochs from before the slice under way was ordered. */
-  private List<Long> sliceEpochs;
-
-  /** Null unless a base is under way. */
-  private UnfinishedBase base;
-
-  /** Whether the workers have yet to be told to go on with an earlier generation's. */
-  private boolean isBaseInterrupted;
-
-  private Base uncommittedBase;
-
   /** About how large the state is, by the latest delta's reports. */
   private long lastingBytes;
-
-  /** A purge wants the log to keep nothing from before the snapshot of this number. */
-  private long purgeNumber;
-
-  /** A base is wanted at the snapshot of this number, or a later one. */
-  private long wantedBaseNumber;
 
   /** Null until {@link #startFeedAt}. */
   private Checkpoint feedStart;
@@ -161,8 +137,20 @@ public final class SnapshotCoordinator {
     this.references = references;
     this.ordering = ordering;
     this.latest = latest;
-    base = interrupted.orElse(null);
-    isBaseInterrupted = interrupted.isPresent();
+    bases =
+        new BaseCoordinator(
+            settings,
+            clock,
+            telemetry,
+            log,
+            jobs,
+            channel,
+            streamOffsets,
+            references,
+            latest.clusterId(),
+            interrupted,
+            this::recordProgress,
+            this::cutNow); // The generation may not last until the next is due.
     trimmer = new LogTrimmer(settings, clock, telemetry, log, jobs);
     periodMillis = snapshotPeriodMillis;
     lastCutMillis = clock.realMillis();
@@ -192,10 +180,8 @@ public final class SnapshotCoordinator {
   }
 
   public void tick() {
-    if (isBaseInterrupted && !ordering.progress().isReplaying()) {
-      isBaseInterrupted = false;
-      telemetry.count("bases_resumed", 1);
-      writeSlice(base.afterInterruption());
+    if (!ordering.progress().isReplaying()) {
+      bases.resume();
     }
     cutIfDue();
     trimmer.tick();
@@ -241,7 +227,7 @@ public final class SnapshotCoordinator {
    * snapshot.
    */
   public void purgeBefore(long number) {
-    purgeNumber = Math.max(purgeNumber, number);
+    bases.purgeBefore(number);
   }
 
   /**
@@ -256,9 +242,9 @@ public final class SnapshotCoordinator {
         streamOffsets.noteEnd(stream, ends[stream]);
       }
     }
-    if (needsBase && base == null && latest.base().number() >= wantedBaseNumber) {
+    if (needsBase) {
       // A snapshot under way has taken its stream offsets already.
-      wantedBaseNumber = latest.number() + (draft == null ? 1 : 2);
+      bases.wantBaseAt(latest.number() + (draft == null ? 1 : 2), latest);
     }
   }
 
@@ -269,13 +255,9 @@ public final class SnapshotCoordinator {
 
   /** Starts a snapshot, unless one is under way or there is nothing new for it. */
   public void cutNow() {
-    boolean isForPurge =
-        base == null
-            && (latest.oldestKeptNumber() < purgeNumber
-                || latest.base().number() < wantedBaseNumber);
     if (draft != null
         || !ordering.progress().allowsCut()
-        || (ordering.progress().isAllInSnapshot() && uncommittedBase == null && !isForPurge)) {
+        || (ordering.progress().isAllInSnapshot() && !bases.needsSnapshot(latest))) {
       return;
     }
     draft = new Draft();
@@ -295,7 +277,7 @@ public final class SnapshotCoordinator {
   public void deltaWritten(List<SnapshotPart> parts, long lastingBytes, KindSet storedKinds) {
     this.lastingBytes = lastingBytes;
     draft.storedKinds = latest.storedKinds().union(storedKinds);
-    lastDeltaBytes = bytesOf(parts);
+    lastDeltaBytes = SnapshotPart.costOf(parts);
     draft.bytes =
         Math.max(lastDeltaBytes, settings.minBytesBetweenBases() / MAX_DELTAS_ON_A_SMALL_BASE);
     parts.forEach(part -> streamOffsets.note(part.blobRef()));
@@ -304,44 +286,17 @@ public final class SnapshotCoordinator {
   }
 
   public void sliceWritten(List<SnapshotPart> parts) {
-    Snapshot start = base.start();
-    parts.forEach(part -> streamOffsets.note(part.blobRef()));
-    if (!base.isAtLastSlice()) {
-      write(
-          new SnapshotIndex(start.number(), start, parts),
-          sliceEpochs,
-          blobRef -> writeSlice(base.afterSlice(blobRef)));
-      return;
-    }
-    List<BlobRef> earlier = base.finished();
-    jobs.insist(
-        _ -> {
-          List<SnapshotPart> all = new ArrayList<>(parts);
-          for (BlobRef slice : earlier) {
-            all.addAll(SnapshotIndex.CODEC.decode(Blobs.read(log, slice)).parts());
-          }
-          BlobRef index = append(new SnapshotIndex(start.number(), start, all));
-          return new Base(start.number(), index, bytesOf(all), start.streamOffsets());
-        },
-        whole ->
-            check(
-                parts,
-                List.of(whole.index()),
-                sliceEpochs,
-                () -> {
-                  uncommittedBase = whole;
-                  cutNow(); // Only a snapshot commits it, and the generation may not last until the
-                  // next.
-                }));
+    bases.sliceWritten(parts);
   }
 
-  private void writeSlice(UnfinishedBase next) {
-    base = next;
-    sliceEpochs = references.knownEpochs();
-    List<ControlEntry> entries = new ArrayList<>(List.of(next));
+  public void layerWritten(long number, List<SnapshotPart> parts, long datedBytes) {
+    bases.layerWritten(number, parts, datedBytes);
+  }
+
+  private void recordProgress(UnfinishedBase base) {
+    List<ControlEntry> entries = new ArrayList<>(List.of(base));
     lastBlobs().ifPresent(entries::add);
     controlLog.record(entries, () -> {});
-    channel.send(BroadcastTree.LEADER, new WriteBase(next.start().number(), next.slice()));
   }
 
   /** Empty until a check has passed, so that the last leader's stay in force. */
@@ -377,7 +332,7 @@ public final class SnapshotCoordinator {
       if (!ordering.largestKnownWorker().equals(LargestWorker.NONE)) {
         entries.add(ordering.largestKnownWorker());
       }
-      Optional.ofNullable(base).ifPresent(entries::add);
+      bases.unfinished().ifPresent(entries::add);
       lastBlobs().ifPresent(entries::add);
       controlLog.record(entries, () -> committed(next));
     }
@@ -418,7 +373,12 @@ public final class SnapshotCoordinator {
   }
 
   private Snapshot finish(Draft done) {
-    boolean rebased = uncommittedBase != null;
+    Optional<Base> rebased = bases.uncommitted();
+    long replacedBytes =
+        rebased
+            .flatMap(_ -> bases.unfinished())
+            .map(full -> full.start().bytesSinceBase())
+            .orElse(0L);
     return new Snapshot(
         latest.clusterId(),
         latest.fingerprintKey(),
@@ -432,11 +392,11 @@ public final class SnapshotCoordinator {
             .limit(SnapshotIndex.REACH)
             .toList(),
         done.marks,
-        rebased ? uncommittedBase : latest.base(),
-        rebased ? latest.base() : latest.spare(),
-        done.bytes + latest.bytesSinceBase() - (rebased ? base.start().bytesSinceBase() : 0),
+        rebased.orElse(latest.base()),
+        rebased.isPresent() ? latest.base() : latest.spare(),
+        done.bytes + latest.bytesSinceBase() - replacedBytes,
         done.storedKinds,
-        nextCheckpoints().stream().filter(kept -> kept.number() >= purgeNumber).toList(),
+        nextCheckpoints().stream().filter(kept -> kept.number() >= bases.purgeNumber()).toList(),
         ordering
             .timeline()
             .epochBefore(done.progress.position())
@@ -459,13 +419,6 @@ public final class SnapshotCoordinator {
   }
 
   private void committed(Snapshot next) {
-    if (next.base().number() != latest.base().number()) {
-      telemetry.notice(
-          LifecycleEvent.BASE_COMMITTED,
-          "%d bytes at snapshot %d".formatted(next.base().bytes(), next.base().number()));
-      uncommittedBase = null;
-      base = null;
-    }
     trimmer.committed(latest, next);
     latest = next;
     inputEpochs = draft.epochs;
@@ -474,22 +427,7 @@ public final class SnapshotCoordinator {
     telemetry.count("snapshot_millis", clock.realMillis() - lastCutMillis);
     channel.send(BroadcastTree.LEADER, new SnapshotCommitted(next));
     ordering.snapshotted(next.position());
-    boolean isForPurge = next.number() >= purgeNumber && next.spare().number() < purgeNumber;
-    boolean isWanted = next.number() >= wantedBaseNumber && next.base().number() < wantedBaseNumber;
-    if (base == null && (isBaseDue(next) || isForPurge || isWanted)) {
-      writeSlice(UnfinishedBase.at(next));
-    }
-  }
-
-  /**
-   * Writing a base costs the size of the state, and saves a restore only the outdated values in the
-   * deltas. So none is written while the deltas are mostly new keys, however many they are.
-   */
-  private boolean isBaseDue(Snapshot snapshot) {
-    long stateBytes = Math.max(snapshot.base().bytes(), lastingBytes);
-    return snapshot.bytesSinceBase() >= settings.minBytesBetweenBases()
-        && snapshot.base().bytes() + snapshot.bytesSinceBase()
-            >= MAX_READ_FOR_A_RESTORED_BYTE * stateBytes;
+    bases.snapshotCommitted(next, lastingBytes);
   }
 
   /** Appends the index, and calls back once it and all that it names have passed the check. */
@@ -506,24 +444,15 @@ public final class SnapshotCoordinator {
 
   private void check(
       List<SnapshotPart> parts, List<BlobRef> others, List<Long> epochs, Runnable passed) {
-    Runnable check =
-        references.checkOf(
-            Stream.concat(parts.stream().map(SnapshotPart::blobRef), others.stream()).toList(),
-            epochs);
-    jobs.insist(
-        _ -> {
-          check.run();
-          return passed;
-        },
-        Runnable::run);
+    references.insist(
+        jobs,
+        Stream.concat(parts.stream().map(SnapshotPart::blobRef), others.stream()).toList(),
+        epochs,
+        passed);
   }
 
   /** Runs in a job. */
   private BlobRef append(SnapshotIndex index) {
     return Blobs.write(log, Streams.CATALOG, SnapshotIndex.CODEC.encode(index));
-  }
-
-  private static long bytesOf(List<SnapshotPart> parts) {
-    return parts.stream().mapToLong(part -> Math.max(PART_COST_BYTES, part.plainBytes())).sum();
   }
 }

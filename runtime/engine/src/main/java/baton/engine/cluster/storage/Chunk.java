@@ -64,6 +64,10 @@ public record Chunk(@Tag(1) BitSet partitions, @Tag(2) byte[] bytes, @Tag(3) int
     for (List<Chunk> group : TransferSteps.of(chunks, Chunk::plainBytes)) {
       blobRefs.addAll(Blobs.write(log, stream, group.stream().map(Chunk::bytes).toList()));
     }
+    return partsOf(chunks, blobRefs);
+  }
+
+  static List<SnapshotPart> partsOf(List<Chunk> chunks, List<BlobRef> blobRefs) {
     return IntStream.range(0, chunks.size())
         .mapToObj(
             i ->

@@ -184,7 +184,7 @@ final class FillReceiver {
   }
 
   private void write(Fill fill) {
-    if (fill.watermark > 0 && fill.watermark < latest.get().spare().number()) {
+    if (fill.watermark > 0 && fill.watermark < latest.get().spare().lastNumber()) {
       fail(fill); // The log has dropped deltas that it may need.
       return;
     }

@@ -36,6 +36,7 @@ public final class LocalSnapshotStore {
   private final WorkerClock clock;
   private final Telemetry telemetry;
   private final Disk disk;
+  private final boolean hasBucket;
   private final Witness witness;
   private final Jobs jobs;
   private final Runnable progressed;
@@ -80,6 +81,7 @@ public final class LocalSnapshotStore {
     this.telemetry = telemetry;
     this.disk = disk;
     this.progressed = progressed;
+    hasBucket = log.bucket().isPresent();
     held = new HeldDeltas(maxUncutBytes / 2);
     witness = new Witness(log, disk);
     jobs = newJobs.get();
@@ -199,7 +201,7 @@ public final class LocalSnapshotStore {
     return target != null && watermarks == null;
   }
 
-  /** The partitions that hold something, and that deltas alone could bring up to date. */
+  /** The partitions that hold something, and that layers and deltas could bring up to date. */
   public BitSet recoverable() {
     return watermarks == null
         ? new BitSet()
@@ -208,6 +210,9 @@ public final class LocalSnapshotStore {
 
   /** Brings the disk up to that snapshot, which must be committed. */
   public void follow(Snapshot snapshot) {
+    if (!hasBucket && snapshot.base().lastIndex().isInBucket()) {
+      throw new FatalException("This worker cannot serve: " + Log.NEEDS_BUCKET + ".");
+    }
     if (target == null) {
       open(snapshot);
     } else if (target.clusterId() != snapshot.clusterId()) {
@@ -444,9 +449,9 @@ public final class LocalSnapshotStore {
       runner.forgetTrouble();
       return;
     }
-    inUse.or(partitions);
-    unfinished.or(without(partitions, watermarks.between(1, Long.MAX_VALUE)));
     Restore restore = new Restore(target, partitions, watermarks.toArray());
+    inUse.or(restore.partitions);
+    unfinished.or(restore.fromNothing);
     runner.start(restore, effortFor(runner, restore));
   }
 
@@ -470,7 +475,7 @@ public final class LocalSnapshotStore {
   }
 
   private void restored(Restore restore) {
-    long number = restore.target.number();
+    long number = restore.number;
     telemetry.count("restored_bytes", restore.readBytes());
     if (restore.usesBase() || watermarks.lowestOf(restore.partitions) < number - HeldDeltas.REACH) {
       telemetry.notice(
@@ -484,7 +489,7 @@ public final class LocalSnapshotStore {
     finished();
   }
 
-  /** The idle partitions that hold something, but are older than the oldest delta in the log. */
+  /** The idle partitions that hold something, but are older than every delta and layer. */
   private BitSet tooOld() {
     return without(watermarks.between(1, target.spare().number()), inUse);
   }

@@ -7,6 +7,7 @@ import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.support.Jobs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -78,6 +79,17 @@ public final class ReferenceCheck {
             .map(some -> new Held(some, epochsBefore.get(some.getFirst().stream())))
             .toList();
     return () -> check(written, false);
+  }
+
+  /** Runs that check in a job, and calls back once it has passed. */
+  public void insist(Jobs jobs, List<BlobRef> blobs, List<Long> epochsBefore, Runnable passed) {
+    Runnable check = checkOf(blobs, epochsBefore);
+    jobs.insist(
+        _ -> {
+          check.run();
+          return passed;
+        },
+        Runnable::run);
   }
 
   /** Blocks, and checks likewise all that has passed before, and the code. */

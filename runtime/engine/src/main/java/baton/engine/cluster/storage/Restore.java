@@ -14,6 +14,9 @@ import java.util.List;
 /**
  * Brings some partitions of a disk up to a snapshot, from the log, in steps of a few megabytes.
  * Nothing else may write those partitions from its first step to its last.
+ *
+ * <p>Deltas may be trimmed within minutes, and layers are kept for much longer. So a restore that
+ * needs any layer ends at the last one, and leaves the rest to the next.
  */
 final class Restore {
   private static final int MIN_STEP_BYTES = 1 << 20;
@@ -58,7 +61,12 @@ final class Restore {
   private record Need(BlobRef blobRef, int plainBytes, BitSet partitions) {}
 
   final Snapshot target;
+
+  /** Those of the wanted ones that it restores. */
   final BitSet partitions;
+
+  /** The snapshot that they reach. */
+  final long number;
 
   /** Those of which the disk holds nothing yet. */
   final BitSet fromNothing = new BitSet();
@@ -66,19 +74,30 @@ final class Restore {
   private final BitSet fromBase = new BitSet();
   private final long[] startNumbers;
 
+  /** The one whose layers it reads, or null if it reads deltas instead. */
+  private final Snapshot.Base layered;
+
   private long readBytes;
 
-  Restore(Snapshot target, BitSet partitions, long[] watermarks) {
+  Restore(Snapshot target, BitSet wanted, long[] watermarks) {
     this.target = target;
-    this.partitions = partitions;
-    startNumbers = watermarks.clone();
-    for (int partition : partitions.stream().toArray()) {
+    boolean hasLayers = target.base().layers().isPresent();
+    BitSet far = new BitSet();
+    for (int partition : wanted.stream().toArray()) {
       long watermark = watermarks[partition];
       if (watermark > 0 && watermark < target.spare().number()) {
         throw new IllegalStateException("a partition is too old for deltas, but has a watermark");
       }
-      fromNothing.set(partition, watermark == 0);
-      if (watermark == 0 && target.base().number() > 0) {
+      far.set(partition, watermark == 0 ? hasLayers : watermark < target.spare().lastNumber());
+    }
+    // A base that has a layer has the same full copy as the spare.
+    layered = far.isEmpty() ? null : hasLayers ? target.base() : target.spare();
+    partitions = far.isEmpty() ? wanted : far;
+    number = far.isEmpty() ? target.number() : layered.lastNumber();
+    startNumbers = watermarks.clone();
+    for (int partition : partitions.stream().toArray()) {
+      fromNothing.set(partition, watermarks[partition] == 0);
+      if (watermarks[partition] == 0 && target.base().number() > 0) {
         fromBase.set(partition);
         startNumbers[partition] = target.base().number();
       }
@@ -95,7 +114,8 @@ final class Restore {
 
   /** Whether the log keeps all that it reads, now that this later snapshot is committed. */
   boolean isKeptAt(Snapshot latest) {
-    return latest.spare().number() == target.spare().number();
+    return latest.spare().number() == target.spare().number()
+        && (layered != null || oldestStartNumber() >= latest.spare().lastNumber());
   }
 
   /** Blocks while it reads the indexes. If the log fails, it can be called again. */
@@ -116,35 +136,34 @@ final class Restore {
   private List<Need> allNeeds(Log log) {
     List<Need> needs = new ArrayList<>();
     if (usesBase()) {
-      needs.addAll(
-          needsOf(SnapshotIndex.CODEC.decode(Blobs.read(log, target.base().index())), fromBase));
+      needs.addAll(needsOf(StateIndexes.read(log, target.base().index()), fromBase));
     }
-    deltaNeedsNewestFirst(log).reversed().forEach(needs::addAll);
+    if (layered != null) {
+      for (SnapshotIndex layer : StateIndexes.layersAfter(log, oldestStartNumber(), layered)) {
+        needs.addAll(needsOf(layer, lacking(layer.number())));
+      }
+    } else {
+      List<List<Need>> deltas = new ArrayList<>();
+      StateIndexes.forEachDeltaBackTo(
+          log,
+          oldestStartNumber(),
+          target,
+          delta -> deltas.add(needsOf(delta, lacking(delta.number()))));
+      deltas.reversed().forEach(needs::addAll);
+    }
     return needs;
   }
 
-  private List<List<Need>> deltaNeedsNewestFirst(Log log) {
-    long oldest =
-        partitions.stream().mapToLong(partition -> startNumbers[partition]).min().orElseThrow();
-    List<List<Need>> deltas = new ArrayList<>();
-    List<BlobRef> reachable = target.recentIndexes();
-    for (long left = target.number() - oldest; left > 0; left -= SnapshotIndex.REACH) {
-      for (byte[] bytes :
-          Blobs.read(log, reachable.subList(0, (int) Math.min(left, SnapshotIndex.REACH)))) {
-        SnapshotIndex index = SnapshotIndex.CODEC.decode(bytes);
-        deltas.add(needsOf(index, lacking(index.number())));
-        reachable = index.earlier();
-      }
-    }
-    return deltas;
+  private long oldestStartNumber() {
+    return partitions.stream().mapToLong(partition -> startNumbers[partition]).min().orElseThrow();
   }
 
-  private BitSet lacking(long number) {
+  private BitSet lacking(long someNumber) {
     BitSet lacking = new BitSet();
     for (int partition = partitions.nextSetBit(0);
         partition >= 0;
         partition = partitions.nextSetBit(partition + 1)) {
-      if (startNumbers[partition] < number) {
+      if (startNumbers[partition] < someNumber) {
         lacking.set(partition);
       }
     }

@@ -40,7 +40,7 @@ public final class StreamEndsCheck {
     latest = logState.snapshot().orElseThrow();
     needed = new StreamOffsets(latest);
     note(logState.code().orElseThrow().blobRef());
-    note(latest.base().index());
+    note(latest.base().lastIndex());
     latest.recentIndexes().forEach(this::note);
     Stream.concat(logState.batches().stream(), logState.unsettledBatches().stream())
         .flatMap(batch -> batch.parts().stream())

@@ -410,7 +410,7 @@ public final class Witness {
           ? Optional.empty()
           : Optional.of("the log has gone back, and has moved on since");
     }
-    if (!SnapshotStamp.of(snapshotAt(held.number(), latest)).equals(held.stamps().getFirst())) {
+    if (!isInHistory(held.stamps().getFirst(), held.number(), latest)) {
       return Optional.of("the log has gone back, and now has another snapshot of that number");
     }
     if (hasSeenLoss) {
@@ -445,6 +445,13 @@ public final class Witness {
     return sharesKey(held, latest)
         && Snapshot.restoreMicros(held.clusterId(), latest.fingerprintKey())
             > Snapshot.restoreMicros(latest.clusterId(), latest.fingerprintKey());
+  }
+
+  private boolean isInHistory(SnapshotStamp stamp, long number, Snapshot latest) {
+    return number >= latest.spare().lastNumber()
+        ? SnapshotStamp.of(snapshotAt(number, latest)).equals(stamp)
+        : StateIndexes.indexChecksumOf(log, number, latest.spare())
+            .equals(Optional.of(stamp.indexChecksum()));
   }
 
   /** Each delta's index names the snapshot before it. */

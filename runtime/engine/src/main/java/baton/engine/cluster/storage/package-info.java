@@ -3,7 +3,7 @@
  * twice, or on top of part of a later one, does no harm. That is why nothing here needs to be
  * atomic.
  *
- * <p>A <em>chunk</em> is a compressed part of a base or a delta, with the changes to a few
+ * <p>A <em>chunk</em> is a compressed part of a base, a layer or a delta, with the changes to a few
  * partitions. A disk that lacks some is restored from the log, in steps that a failed read does not
  * undo ({@code Restore}), and on several cores if the cluster waits for it ({@code RestoreRunner}).
  * If a worker applies whose disk has what an owner is still fetching, the leader plans again at

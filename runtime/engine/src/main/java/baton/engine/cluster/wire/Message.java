@@ -46,7 +46,25 @@ public sealed interface Message {
   record SnapshotCommitted(@Tag(1) Snapshot snapshot) implements Broadcast {}
 
   @Tag(4)
-  record WriteBase(@Tag(1) long number, @Tag(2) BitSet partitions) implements Broadcast {}
+  record WriteBase(
+      @Tag(1) long number,
+      @Tag(2) BitSet partitions,
+      @Tag(value = 3, since = ClusterVersion.V0_4_0) boolean isToBucket)
+      implements Broadcast {}
+
+  /**
+   * Each owner is to merge the deltas after that number, up to the last snapshot's.
+   *
+   * @param mostMillis how long that should take at most
+   */
+  @Tag(value = 30, since = ClusterVersion.V0_4_0)
+  record WriteLayer(
+      @Tag(1) long baseNumber,
+      @Tag(2) long afterNumber,
+      @Tag(3) Snapshot last,
+      @Tag(4) long mostMillis,
+      @Tag(5) boolean isToBucket)
+      implements Broadcast {}
 
   /** Something is waiting for the log, so everyone should see whether they can reach it. */
   @Tag(5)
@@ -71,7 +89,8 @@ public sealed interface Message {
   /**
    * A whole subtree has finished a task.
    *
-   * @param lastingBytes with a delta, what its disks say of the partitions that it owns
+   * @param lastingBytes with a delta, what its disks say of the partitions that it owns. With a
+   *     layer, the bytes of its records of dated IDs.
    * @param storedKinds all that it has encoded so far
    */
   @Tag(10)
@@ -146,6 +165,8 @@ public sealed interface Message {
     @Tag(2)
     DELTA,
     @Tag(3)
-    BASE
+    BASE,
+    @Tag(value = 4, since = ClusterVersion.V0_4_0)
+    LAYER
   }
 }

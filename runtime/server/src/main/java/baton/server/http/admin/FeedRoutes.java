@@ -178,7 +178,8 @@ public final class FeedRoutes {
           Program.WaitReader waits = log.program(head.code()).newWaitReader();
 
           KeyPages.forEachEntity(
-              new RetainedSnapshots(log, head.snapshot()),
+              log,
+              head,
               className,
               (key, state) ->
                   waits.waitOf(className, key, state).ifPresent(place -> runs.add(key, place)));

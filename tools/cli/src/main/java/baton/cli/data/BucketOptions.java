@@ -1,0 +1,55 @@
+package baton.cli.data;
+
+import baton.command.UsageException;
+import baton.engine.cluster.port.Bucket;
+import baton.server.backup.StoreBucket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/**
+ * The flags that reach the bucket with a cluster's bases. They and the keys are not those of a
+ * backup, which had better lie somewhere else.
+ */
+public final class BucketOptions {
+  /** Its files have a few megabytes. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--bucket",
+      paramLabel = "s3://BUCKET/PREFIX",
+      description =
+          "Where the cluster keeps its bases, instead of the log. The keys come from BATON_BUCKET_ACCESS_KEY_ID and BATON_BUCKET_SECRET_ACCESS_KEY.")
+  String place;
+
+  @Option(
+      names = "--bucket-endpoint",
+      paramLabel = "URL",
+      description = "The service of --bucket, such as https://s3.eu-west-1.amazonaws.com.")
+  URI endpoint;
+
+  @Option(
+      names = "--bucket-region",
+      paramLabel = "NAME",
+      description = "The region of --bucket. Default: us-east-1.")
+  String region = "us-east-1";
+
+  boolean isGiven() {
+    return place != null || endpoint != null;
+  }
+
+  /** It asks the service nothing yet, so a worker can start on its disk while that is down. */
+  public Optional<Bucket> open() {
+    if (!isGiven()) {
+      return Optional.empty();
+    } else if (place == null) {
+      throw new UsageException("With --bucket-endpoint, give --bucket s3://BUCKET/PREFIX.");
+    }
+    StoreOptions service = new StoreOptions();
+    service.endpoint = endpoint;
+    service.region = region;
+    return Optional.of(
+        new StoreBucket(service.bucketAt(place, "--bucket-", "BATON_BUCKET_", ATTEMPT_TIMEOUT)));
+  }
+}
