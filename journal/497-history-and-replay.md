@@ -46,4 +46,26 @@ The first version also loaded the application's classes anew for each question, 
 
 ## Figures
 
-Before the stretches ran side by side, 436,000 positions took 8 to 20 s on a starved machine, with 5 to 23 s of CPU.
+The target is one entity among ten million requests within 10 s. **It was met in two questions of three.** This is one run on a host of 32 cores that others disturbed, with the cluster idle beside the command:
+
+```sh
+benchmarks/leaving.py history --workers 8 --worker-memory 5000 --scale 0.05 --rate 200000 --seconds 32
+```
+
+| among 10,432,759 positions | seconds | CPU seconds |
+| --- | --- | --- |
+| the history of a wallet with four changes | 9.5, 9.2, 11.5 | 116, 117, 129 |
+| the replay of one sale | 4.9, 6.2, 7.1 | 45, 60, 68 |
+
+Each includes a cold JVM. Before the stretches ran side by side, 436,000 positions took 8 to 20 s on a starved machine.
+
+## What stands in the way
+
+I expected about 30 s of CPU for a history, and it takes four times that. It has not been profiled, so these are guesses:
+
+- A history decodes every delta to its end, with the records of requests, and a replay stops at its stretch. That may be most of their difference.
+- The first pass makes objects of every call and key, only to compare one key.
+- The log's client keeps four idle readers, so 32 threads open and close Kafka consumers all the time.
+- The command runs with the JVM's default collector and a small first heap.
+
+A busy entity's history is bound by its output, since each line has all its fields twice. It was not timed again. No test has a bucket, or a snapshot within a batch.
