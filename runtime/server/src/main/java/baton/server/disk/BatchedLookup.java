@@ -97,12 +97,17 @@ final class BatchedLookup {
   }
 
   void findNewest() throws StoreCorrupted {
+    findNewest(0);
+  }
+
+  /** For each key whose bit is set, it may overlook older slots that have summaries. */
+  void findNewest(long mayBeBlind) throws StoreCorrupted {
     long startNanos = System.nanoTime();
     prefetchRecent();
     for (int i = 0; i < count; i++) {
       newest[i] = tables[i] == null ? NO_ADDRESS : tables[i].newestRecentWith(tags[i]);
     }
-    findOlder();
+    findOlder(mayBeBlind);
     for (int i = 0; i < count; i++) {
       if (newest[i] != NO_ADDRESS) {
         segments.prefetch(newest[i], mapped);
@@ -133,10 +138,14 @@ final class BatchedLookup {
   }
 
   /** For the keys that have no recent slot. A request's record and its entities share a tag. */
-  private void findOlder() throws StoreCorrupted {
+  private void findOlder(long mayBeBlind) throws StoreCorrupted {
     for (int i = 0; i < count; i++) {
       boolean mayBeThere =
-          newest[i] == NO_ADDRESS && older[i] != null && older[i].filter().mayHave(tags[i]);
+          newest[i] == NO_ADDRESS
+              && older[i] != null
+              && ((mayBeBlind & 1L << i) == 0
+                  ? older[i].filter().mayHave(tags[i])
+                  : older[i].filter().mayHaveWithoutSummary(tags[i]));
       older[i] = mayBeThere ? older[i] : null;
     }
     for (int i = 0; i < count; i++) {
@@ -147,7 +156,7 @@ final class BatchedLookup {
     prefetchMapped();
     for (int i = 0; i < count; i++) {
       if (older[i] != null) {
-        boolean repeats = i > 0 && tags[i] == tags[i - 1] && tables[i] == tables[i - 1];
+        boolean repeats = i > 0 && tags[i] == tags[i - 1] && older[i] == older[i - 1];
         newest[i] = repeats ? newest[i - 1] : older[i].newestWith(tags[i], segments.start());
       }
     }

@@ -79,7 +79,7 @@ public final class HashDisk implements Disk, Closeable {
     TableSpace space = new TableSpace(folder.path(), heapBytes);
     tables =
         new IndexTables(
-            new IndexTable.Shared(segments, entries, readLock, space),
+            new IndexTable.Shared(segments, entries, readLock, space, new KeyTags()),
             new OutdatedRegions(heapBytes / 8));
     paging = new Paging(tables);
     expiring = new ExpiringBytes(fileBytes);
@@ -149,6 +149,12 @@ public final class HashDisk implements Disk, Closeable {
   @Override
   public long hashSeed() {
     return tables.tags().seed();
+  }
+
+  /** For tests, which need exact accounts of what blind writes have replaced. */
+  synchronized long settledLiveBytes() {
+    guard(tables::settleAll);
+    return tables.liveBytes();
   }
 
   /** For tests, which need keys that collide. */

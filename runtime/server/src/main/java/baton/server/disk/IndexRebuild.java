@@ -5,10 +5,10 @@ import baton.server.disk.EntryFormat.Erasure;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,9 +26,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * to end, which checks every record and sorts {@link ScannedEntries} of its entries by partition.
  * Then each partition keeps the latest scanned entry of each key, and its table is written once.
  *
- * <p>No record is read at random. Instead two keys are taken to be the same if their partitions,
- * their tags and another 64 bits of hash agree, under seeds that are new and secret. With a billion
- * keys that is wrong in under one start in 10^12.
+ * <p>No record is read at random. Instead keys are told apart by their {@linkplain
+ * KeyTags#fingerprintOf fingerprints}.
  */
 final class IndexRebuild {
   private static final int MAX_THREADS = 16;
@@ -41,7 +40,7 @@ final class IndexRebuild {
   /**
    * Of a key while its partition's scanned entries are compared, with the room that lists grow by.
    */
-  private static final int HEAP_BYTES_FOR_A_KEY = 64;
+  private static final int HEAP_BYTES_FOR_A_KEY = 112;
 
   private static final int MIN_SCANNED_ENTRIES_IN_A_PASS = 4_096;
   private static final int NONE = -1;
@@ -56,7 +55,6 @@ final class IndexRebuild {
   private final IndexTables tables;
   private final long heapBytesForAThread;
   private final int threadCount;
-  private final long seed = new SecureRandom().nextLong();
   private final List<ScannedEntries> scannedEntries = new ArrayList<>();
 
   /** For each partition, the address of its last erasure. */
@@ -127,9 +125,10 @@ final class IndexRebuild {
             seen.add(
                 entry.change().partition(),
                 IndexSlot.of(tables.tags().of(entry), address),
-                entry.change().keyHash(seed),
+                tables.tags().fingerprintOf(entry.change()),
                 entry.liveBytes(),
-                entry.change().lastingBytes());
+                entry.change().lastingBytes(),
+                entry.isInBlock());
             expiring.add(entry);
           }
           found.clear();
@@ -153,7 +152,7 @@ final class IndexRebuild {
     long maxInAPass =
         Math.max(MIN_SCANNED_ENTRIES_IN_A_PASS, heapBytesForAThread / 2 / HEAP_BYTES_FOR_A_KEY);
     int passes = Math.toIntExact(Math.ceilDiv(count, maxInAPass));
-    LongArrayList slots = new LongArrayList();
+    SortedSlots slots = new SortedSlots();
     long liveBytes = 0;
     long lastingBytes = 0;
     for (int pass = 0; pass < passes; pass++) {
@@ -177,6 +176,8 @@ final class IndexRebuild {
     private final int passes;
     private final Long2IntOpenHashMap placesByHash;
     private final LongArrayList slots;
+    private final LongArrayList fingerprints;
+    private final BitSet inBlocks = new BitSet();
     private final IntArrayList liveSizes;
     private final IntArrayList lastingSizes;
     private final LongArrayList outdated = new LongArrayList();
@@ -188,24 +189,28 @@ final class IndexRebuild {
       placesByHash = new Long2IntOpenHashMap(expectedCount);
       placesByHash.defaultReturnValue(NONE);
       slots = new LongArrayList(expectedCount);
+      fingerprints = new LongArrayList(expectedCount);
       liveSizes = new IntArrayList(expectedCount);
       lastingSizes = new IntArrayList(expectedCount);
     }
 
     @Override
-    public void visit(long slot, long keyHash, int liveBytes, int lastingBytes) {
+    public void visit(
+        long slot, long fingerprint, int liveBytes, int lastingBytes, boolean isInBlock) {
       long address = IndexSlot.addressIn(slot, segments.start());
       if (address < firstAddress || IndexSlot.homeOf(IndexSlot.tagIn(slot), passes) != pass) {
         return;
       }
-      int place = placesByHash.putIfAbsent(keyHash, slots.size());
-      for (long next = keyHash + 1;
+      int place = placesByHash.putIfAbsent(fingerprint, slots.size());
+      for (long next = fingerprint + 1;
           place != NONE && IndexSlot.tagIn(slots.getLong(place)) != IndexSlot.tagIn(slot);
           next++) {
         place = placesByHash.putIfAbsent(next, slots.size());
       }
       if (place == NONE) {
+        inBlocks.set(slots.size(), isInBlock);
         slots.add(slot);
+        fingerprints.add(fingerprint);
         liveSizes.add(liveBytes);
         lastingSizes.add(lastingBytes);
         return;
@@ -213,6 +218,7 @@ final class IndexRebuild {
       long otherAddress = IndexSlot.addressIn(slots.getLong(place), segments.start());
       if (otherAddress < address) {
         slots.set(place, slot);
+        inBlocks.set(place, isInBlock);
         liveSizes.set(place, liveBytes);
         lastingSizes.set(place, lastingBytes);
       }
@@ -223,12 +229,18 @@ final class IndexRebuild {
     }
 
     /** In order, and those that keys share only once. Call it once, after the last visit. */
-    void addSlotsTo(LongArrayList all) {
+    void addSlotsTo(SortedSlots all) {
       reportOutdated();
-      Arrays.sort(slots.elements(), 0, slots.size());
+      long[] sorted = slots.elements();
+      long[] places = new long[sorted.length];
+      Arrays.setAll(places, place -> place);
+      LongArrays.radixSort(sorted, places, 0, slots.size());
       for (int i = 0; i < slots.size(); i++) {
-        if (i == 0 || slots.getLong(i) != slots.getLong(i - 1)) {
-          all.add(slots.getLong(i));
+        if (i == 0 || sorted[i] != sorted[i - 1]) {
+          int at = (int) places[i];
+          int sizes =
+              EntrySizes.of(liveSizes.getInt(at), lastingSizes.getInt(at), inBlocks.get(at));
+          all.add(sorted[i], fingerprints.getLong(at), sizes);
         }
       }
     }

@@ -32,15 +32,6 @@ final class IndexSlot {
     return (tag & 1) != 0;
   }
 
-  /** How many of those slots have the tag of a name. */
-  static int countNames(long[] slots, int length) {
-    int count = 0;
-    for (int i = 0; i < length; i++) {
-      count += isOfAName(tagIn(slots[i])) ? 1 : 0;
-    }
-    return count;
-  }
-
   static long of(int tag, long address) {
     return (long) tag << ADDRESS_BITS | address & ADDRESS_MASK;
   }

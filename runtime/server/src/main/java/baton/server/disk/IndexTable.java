@@ -2,7 +2,6 @@ package baton.server.disk;
 
 import static baton.server.disk.IndexSlot.NO_ADDRESS;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -18,10 +17,16 @@ import java.util.concurrent.ThreadLocalRandom;
  * There can be several, because the keys of a block that have one tag share a slot, which therefore
  * stays when one of them is written again.
  *
+ * <p>To find what a write replaces among the older slots would take two reads from the disk, of the
+ * slot and of its record. So a small entry is added <em>blind</em>, and the next merge finds that
+ * out by the fingerprints in the {@link SummaryFile}. Until then the replaced entry still counts as
+ * live. Slots with no summary are in the {@link TagFilter}, and are replaced at once.
+ *
  * <p>One thread at a time changes it, while others read under the {@link ReadLock}.
  */
 final class IndexTable {
   private static final int MIN_CAPACITY = 32;
+  private static final int SHARED = -1;
 
   static final long[] NO_SLOTS = {IndexSlot.EMPTY};
 
@@ -31,14 +36,27 @@ final class IndexTable {
   private record Match(int place, LookupResult found) {}
 
   /** What all the tables of a disk use. */
-  record Shared(Segments segments, EntryFormat entries, ReadLock readLock, TableSpace space) {}
+  record Shared(
+      Segments segments, EntryFormat entries, ReadLock readLock, TableSpace space, KeyTags tags) {}
+
+  /** Is told at each merge what blind writes have replaced. */
+  interface Accounts {
+    /** Those writes' own lasting bytes have not been counted yet. */
+    void settle(SlotMerge.Replaced replaced, long blindLastingBytes);
+  }
 
   private final Shared shared;
+  private final Accounts accounts;
   private final long firstAddress;
   private volatile long[] recent;
 
   /** Null until the first merge. */
   private SlotFile older;
+
+  /** Null until the first merge. */
+  private RecentSummaries summaries;
+
+  private long blindLastingBytes;
 
   /** The older places whose keys have recent slots, which the next merge leaves out. */
   private int[] outdated = {};
@@ -49,8 +67,9 @@ final class IndexTable {
   private long startAtLastMerge;
   private long liveBytes;
 
-  IndexTable(Shared shared, long firstAddress) {
+  IndexTable(Shared shared, Accounts accounts, long firstAddress) {
     this.shared = shared;
+    this.accounts = accounts;
     this.firstAddress = firstAddress;
     // Partitions fill evenly, so tables of one size would all grow and merge in the same second.
     recent = new long[MIN_CAPACITY + ThreadLocalRandom.current().nextInt(MIN_CAPACITY)];
@@ -122,45 +141,80 @@ final class IndexTable {
         && latest.address() == entry.address();
   }
 
-  /** Gives an empty table its slots, which are in order. */
-  void fill(LongArrayList slots, long theirLiveBytes) throws IOException {
+  /** Whether a blind slot may have replaced some entry. */
+  boolean hasBlindSlots() {
+    return summaries != null && summaries.hasBlindSlots();
+  }
+
+  /** Whether one has replaced that entry. It reads nothing from the disk. */
+  boolean isReplacedBlindly(StoreEntry entry, int tag) {
+    if (!hasBlindSlots() || newestRecentWith(tag) <= entry.address()) {
+      return false;
+    }
+    int place = summaries.blindPlaceOf(tag, shared.tags().fingerprintOf(entry.change()));
+    return place != RecentSummaries.NO_PLACE
+        && IndexSlot.addressIn(recent[place], shared.segments().start()) > entry.address();
+  }
+
+  /** Gives an empty table its slots. */
+  void fill(SortedSlots all, long theirLiveBytes) throws IOException {
     liveBytes = theirLiveBytes;
-    if (slots.size() < shared.space().slotsWithoutFile() / 2) {
-      recent = new long[recent.length + 2 * slots.size()];
-      slots.forEach(slot -> insert(recent, slot));
-      recentCount = slots.size();
+    if (all.size() < shared.space().slotsWithoutFile() / 2) {
+      recent = new long[recent.length + 2 * all.size()];
+      all.slots().forEach(slot -> insert(recent, slot));
+      recentCount = all.size();
       countAsWithoutFile(recent.length);
       return;
     }
-    int nameCount = IndexSlot.countNames(slots.elements(), slots.size());
-    try (SlotFileWriter writer = shared.space().newFile(slots.size(), nameCount)) {
-      for (int i = 0; i < slots.size(); i++) {
-        writer.add(slots.getLong(i));
+    try (SlotFileWriter writer = shared.space().newFile(all.size(), all.countWithoutSummary())) {
+      for (int i = 0; i < all.size(); i++) {
+        writer.add(all.slots().getLong(i), all.fingerprints().getLong(i), all.sizes().getInt(i));
       }
       replaceAllWith(writer.finish());
     }
   }
 
-  /** Adds an entry without looking for one that it replaces. */
+  /** Adds an entry that is known to replace none. */
   void addNew(int tag, StoreEntry entry) throws IOException {
-    insert(IndexSlot.of(tag, entry.address()));
+    insert(tag, entry, /* isBlind= */ false);
     liveBytes += entry.liveBytes();
+  }
+
+  /** Whether that entry is of a kind that {@link #addBlind} takes. */
+  static boolean mayBeBlind(int tag, StoreEntry entry) {
+    return !IndexSlot.isOfAName(tag)
+        && !entry.change().isDeletion()
+        && EntrySizes.of(entry) != EntrySizes.NONE;
+  }
+
+  /**
+   * For a table with older slots. Returns false, and does nothing, unless all that the entry could
+   * replace is one of those with a summary.
+   */
+  boolean addBlind(int tag, StoreEntry entry) throws IOException {
+    if (hasEverHadRecent(tag) || older.filter().mayHaveWithoutSummary(tag)) {
+      return false;
+    }
+    blindLastingBytes += entry.change().lastingBytes();
+    liveBytes += entry.liveBytes();
+    insert(tag, entry, /* isBlind= */ true);
+    return true;
   }
 
   /** Returns the entry that it replaces, or null. */
   LookupResult put(int tag, StoreEntry entry) throws IOException {
     byte[] key = entry.change().key();
-    long slot = IndexSlot.of(tag, entry.address());
     Match inRecent = findRecent(key, tag, entry.address());
     Match replaced = inRecent != null ? inRecent : findOlder(key, tag, entry.address());
     if (replaced == null || replaced.found().isInBlock()) {
-      insert(slot);
+      insert(tag, entry, /* isBlind= */ false);
     } else if (inRecent != null) {
       VarHandle.releaseFence(); // A reader that sees the slot must see what it points to.
-      recent[replaced.place()] = slot;
+      recent[replaced.place()] = IndexSlot.of(tag, entry.address());
+      summarise(replaced.place(), tag, entry);
     } else {
       outdated[outdatedCount++] = replaced.place();
-      insert(slot);
+      insert(tag, entry, /* isBlind= */ false);
     }
     liveBytes += entry.liveBytes() - (replaced == null ? 0 : replaced.found().liveBytes());
     return replaced == null ? null : replaced.found();
@@ -178,14 +232,35 @@ final class IndexTable {
     }
   }
 
+  /** Makes the accounts exact. */
+  void mergeIfBlind() throws IOException {
+    if (hasBlindSlots()) {
+      merge();
+    }
+  }
+
   /** Ends the table, which no reader may have any more, and returns the bytes that it kept live. */
   long free() {
     if (older != null) {
-      older.words().close();
+      older.close();
     }
     countAsWithoutFile(0);
     shared.space().tableRemoved();
     return liveBytes;
+  }
+
+  /**
+   * Since the last merge. Even a slot that has ended shows that the older entry of its key has been
+   * accounted for, which must not happen twice.
+   */
+  private boolean hasEverHadRecent(int tag) {
+    long[] slots = recent;
+    for (int at = IndexSlot.homeOf(tag, slots.length); slots[at] != 0; at = after(slots, at)) {
+      if (IndexSlot.tagIn(slots[at]) == tag) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasSlot(long wanted) throws StoreCorrupted {
@@ -245,12 +320,29 @@ final class IndexTable {
     return found == null ? best : new Match(place, found);
   }
 
-  private void insert(long slot) throws IOException {
+  private void insert(int tag, StoreEntry entry, boolean isBlind) throws IOException {
     VarHandle.releaseFence();
-    recentCount += insert(recent, slot) ? 1 : 0;
+    int place = insert(recent, IndexSlot.of(tag, entry.address()));
+    if (place != SHARED) {
+      recentCount++;
+      summarise(place, tag, entry);
+    }
+    if (isBlind) {
+      summaries.markBlind(place);
+    }
     // The keys that share one recent slot may each have outdated an older one.
     if (Math.max(recentCount, outdatedCount) >= mostRecent()) {
       makeRoom();
+    }
+  }
+
+  private void summarise(int place, int tag, StoreEntry entry) {
+    if (summaries == null) {
+      return;
+    } else if (IndexSlot.isOfAName(tag)) {
+      summaries.set(place, 0, EntrySizes.NONE);
+    } else {
+      summaries.set(place, shared.tags().fingerprintOf(entry.change()), EntrySizes.of(entry));
     }
   }
 
@@ -274,7 +366,7 @@ final class IndexTable {
     for (long slot : recent) {
       if (slot != IndexSlot.EMPTY
           && IndexSlot.addressIn(slot, start) != NO_ADDRESS
-          && insert(larger, slot)) {
+          && insert(larger, slot) != SHARED) {
         recentCount++;
       }
     }
@@ -288,7 +380,20 @@ final class IndexTable {
   }
 
   private void merge() throws IOException {
-    replaceAllWith(writeMerged());
+    long[] added = sortedByTag(recent, recentCount);
+    int maxSlots = added.length + (older == null ? 0 : older.slotCount() - outdatedCount);
+    int maxWithoutSummary =
+        older == null ? added.length : older.filter().tagCount() + summaries.countWithoutSummary();
+    BitSet skipped = new BitSet();
+    Arrays.stream(outdated, 0, outdatedCount).forEach(skipped::set);
+    try (SlotFileWriter writer = shared.space().newFile(maxSlots, maxWithoutSummary)) {
+      SlotMerge.Replaced replaced =
+          new SlotMerge(added, summaries, shared.segments().start(), writer).run(older, skipped);
+      replaceAllWith(writer.finish());
+      liveBytes -= replaced.liveBytes();
+      accounts.settle(replaced, blindLastingBytes);
+      blindLastingBytes = 0;
+    }
   }
 
   private void replaceAllWith(SlotFile merged) {
@@ -303,7 +408,7 @@ final class IndexTable {
               recent = NO_SLOTS;
             });
     if (previous != null) {
-      previous.words().close();
+      previous.close();
     }
     // The array is kept if it can be, since the collector would have to move a new one.
     int maxSlots = shared.space().recentSlotsFor(merged.slotCount());
@@ -314,59 +419,10 @@ final class IndexTable {
       recent = new long[maxSlots - ThreadLocalRandom.current().nextInt(maxSlots / 8)];
     }
     recentCount = 0;
+    summaries = summaries == null ? new RecentSummaries(recent) : summaries.renewedFor(recent);
     outdated = outdated.length == mostRecent() ? outdated : new int[mostRecent()];
     outdatedCount = 0;
     startAtLastMerge = shared.segments().start();
-  }
-
-  private SlotFile writeMerged() throws IOException {
-    long start = shared.segments().start();
-    long[] added = sortedByTag(recent, recentCount);
-    int maxSlots = added.length + (older == null ? 0 : older.slotCount() - outdatedCount);
-    int maxNames =
-        IndexSlot.countNames(added, added.length) + (older == null ? 0 : older.filter().tagCount());
-    try (SlotFileWriter writer = shared.space().newFile(maxSlots, maxNames)) {
-      Merger merger = new Merger(added, start, writer);
-      if (older != null) {
-        BitSet skipped = new BitSet(older.homeCount());
-        Arrays.stream(outdated, 0, outdatedCount).forEach(skipped::set);
-        older.visitAll(skipped, merger);
-      }
-      merger.addBefore(Long.MAX_VALUE);
-      return writer.finish();
-    }
-  }
-
-  /** Joins the older slots that it visits with the recent ones, and drops those that have ended. */
-  private static final class Merger implements SlotFile.Visitor {
-    private final long[] added;
-    private final long start;
-    private final SlotFileWriter writer;
-    private int next;
-
-    Merger(long[] added, long start, SlotFileWriter writer) {
-      this.added = added;
-      this.start = start;
-      this.writer = writer;
-    }
-
-    @Override
-    public void visit(long slot) throws IOException {
-      addBefore(slot);
-      addUnlessEnded(slot);
-    }
-
-    void addBefore(long slot) throws IOException {
-      while (next < added.length && added[next] <= slot) {
-        addUnlessEnded(added[next++]);
-      }
-    }
-
-    private void addUnlessEnded(long slot) throws IOException {
-      if (IndexSlot.addressIn(slot, start) != NO_ADDRESS) {
-        writer.add(slot);
-      }
-    }
   }
 
   /** An insertion sort, since linear probing leaves nearly every slot close to its place. */
@@ -396,19 +452,19 @@ final class IndexTable {
     sorted[at] = slot;
   }
 
-  /** Returns false if another key of its block has put it there already. */
-  private static boolean insert(long[] slots, long slot) {
+  /** Returns its place, or {@link #SHARED} if another key of its block has put it there. */
+  private static int insert(long[] slots, long slot) {
     int at = IndexSlot.homeOf(IndexSlot.tagIn(slot), slots.length);
     for (; slots[at] != IndexSlot.EMPTY; at = after(slots, at)) {
       if (slots[at] == slot) {
-        return false;
+        return SHARED;
       }
     }
     slots[at] = slot;
-    return true;
+    return at;
   }
 
-  private static int after(long[] slots, int at) {
+  static int after(long[] slots, int at) {
     return at + 1 == slots.length ? 0 : at + 1;
   }
 }

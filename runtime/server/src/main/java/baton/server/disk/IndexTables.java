@@ -5,7 +5,6 @@ import static baton.server.disk.IndexSlot.NO_ADDRESS;
 
 import baton.engine.state.HashedKey;
 import baton.server.memory.PageRange;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,7 +32,7 @@ final class IndexTables {
   private final AtomicReferenceArray<IndexTable> tables =
       new AtomicReferenceArray<>(PARTITION_LIMIT);
 
-  private final KeyTags tags = new KeyTags();
+  private final KeyTags tags;
   private final ThreadLocal<BatchedLookup> forReaders;
   private final BatchedLookup forWriter;
   private final OutdatedRegions outdated;
@@ -46,6 +45,7 @@ final class IndexTables {
   IndexTables(IndexTable.Shared shared, OutdatedRegions outdated) {
     this.outdated = outdated;
     this.shared = shared;
+    tags = shared.tags();
     forReaders = ThreadLocal.withInitial(() -> new BatchedLookup(shared.segments(), tables));
     forWriter = new BatchedLookup(shared.segments(), tables);
   }
@@ -56,17 +56,23 @@ final class IndexTables {
 
   /** Adds an empty table, which ignores whatever the partition had before that address. */
   void create(int partition, long firstAddress) {
-    tables.set(partition, new IndexTable(shared, firstAddress));
+    IndexTable.Accounts accounts =
+        (replaced, blindLastingBytes) -> {
+          replaced.addresses().forEach(outdated::add);
+          liveBytes -= replaced.liveBytes();
+          addLasting(partition, blindLastingBytes - replaced.lastingBytes());
+        };
+    tables.set(partition, new IndexTable(shared, accounts, firstAddress));
   }
 
-  /** Gives an empty table its slots, in order. During a rebuild, several threads may do that. */
-  void fill(int partition, LongArrayList slots, long theirLiveBytes, long theirLastingBytes)
+  /** Gives an empty table its slots. During a rebuild, several threads may do that. */
+  void fill(int partition, SortedSlots slots, long theirLiveBytes, long theirLastingBytes)
       throws IOException {
     addLasting(partition, theirLastingBytes);
     tables.get(partition).fill(slots, theirLiveBytes);
     synchronized (this) {
       liveBytes += theirLiveBytes;
-      if (slots.isEmpty()) {
+      if (slots.size() == 0) {
         erase(partition, partition + 1);
       }
     }
@@ -77,14 +83,14 @@ final class IndexTables {
     addresses.forEach(outdated::add);
   }
 
-  /** The size of the latest entries of all keys. */
+  /** The size of the latest entries of all keys, and of those that were replaced blindly. */
   long liveBytes() {
     return liveBytes;
   }
 
   /** Any thread may ask. */
   long lastingBytes(BitSet partitions) {
-    return partitions.stream().mapToLong(lastingBytes::getOpaque).sum();
+    return Math.max(0, partitions.stream().mapToLong(lastingBytes::getOpaque).sum());
   }
 
   byte[] read(HashedKey key) throws StoreCorrupted {
@@ -150,7 +156,11 @@ final class IndexTables {
   void putAll(List<StoreEntry> entries) throws IOException {
     for (int from = 0; from < entries.size(); from += MAX_KEYS) {
       BatchedLookup group = groupOf(entries, from);
-      group.findNewest();
+      long mayBeBlind = 0;
+      for (int i = 0; i < group.count(); i++) {
+        mayBeBlind |= IndexTable.mayBeBlind(group.tag(i), entries.get(from + i)) ? 1L << i : 0;
+      }
+      group.findNewest(mayBeBlind);
       boolean isNew = false;
       int replacedCount = 0;
       for (int i = 0; i < group.count(); i++) {
@@ -158,6 +168,10 @@ final class IndexTables {
         IndexTable table = group.table(i);
         int tag = group.tag(i);
         liveBytes += entry.liveBytes();
+        boolean isUnsought = (mayBeBlind & 1L << i) != 0 && table.olderSlots() != null;
+        if (isUnsought && table.addBlind(tag, entry)) {
+          continue;
+        }
         int gainedBytes = entry.change().lastingBytes();
         // The group was looked up before any of it was put, and may have one key twice.
         // A block has no key twice, so what is new for one key of a shared slot is for the next.
@@ -167,7 +181,7 @@ final class IndexTables {
                 && table == group.table(i - 1)
                 && entry.address() == entries.get(from + i - 1).address();
         isNew = sharesSlot ? isNew : group.newest(i) == NO_ADDRESS && !group.repeatsTag(i);
-        if (isNew) {
+        if (isNew && !isUnsought) {
           table.addNew(tag, entry);
         } else if (table.put(tag, entry) instanceof LookupResult replaced) {
           liveBytes -= replaced.liveBytes();
@@ -188,13 +202,16 @@ final class IndexTables {
   /** Those that are the latest of their keys. Only for the thread that may change the tables. */
   List<StoreEntry> latestAmong(List<StoreEntry> entries) throws StoreCorrupted {
     List<StoreEntry> unerased = new ArrayList<>(entries.size());
-    List<StoreEntry> doubtful = new ArrayList<>();
     for (StoreEntry entry : entries) {
       if (!isErased(entry)) {
         unerased.add(entry);
-        if (outdated.contains(entry.address())) {
-          doubtful.add(entry);
-        }
+      }
+    }
+    removeReplacedBlindly(unerased);
+    List<StoreEntry> doubtful = new ArrayList<>();
+    for (StoreEntry entry : unerased) {
+      if (outdated.contains(entry.address())) {
+        doubtful.add(entry);
       }
     }
     List<StoreEntry> replaced = new ArrayList<>();
@@ -259,6 +276,32 @@ final class IndexTables {
         lastingBytes.setOpaque(partition, 0);
       }
     }
+  }
+
+  /** Makes the accounts exact, at the cost of rewriting most tables. */
+  void settleAll() throws IOException {
+    for (int partition = 0; partition < PARTITION_LIMIT; partition++) {
+      if (tables.get(partition) instanceof IndexTable table) {
+        table.mergeIfBlind();
+      }
+    }
+  }
+
+  private void removeReplacedBlindly(List<StoreEntry> entries) {
+    if (entries.stream().noneMatch(each -> tables.get(each.change().partition()).hasBlindSlots())) {
+      return;
+    }
+    int keptCount = 0;
+    for (int from = 0; from < entries.size(); from += MAX_KEYS) {
+      BatchedLookup group = groupOf(entries, from);
+      group.prefetchRecent();
+      for (int i = 0; i < group.count(); i++) {
+        if (!group.table(i).isReplacedBlindly(entries.get(from + i), group.tag(i))) {
+          entries.set(keptCount++, entries.get(from + i));
+        }
+      }
+    }
+    entries.subList(keptCount, entries.size()).clear();
   }
 
   private byte[] valueOf(HashedKey key, int tag, long newest) throws StoreCorrupted {

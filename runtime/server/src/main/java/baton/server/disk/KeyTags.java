@@ -22,11 +22,21 @@ final class KeyTags {
 
   private final long seed = new SecureRandom().nextLong();
 
+  private final long fingerprintSeed = new SecureRandom().nextLong();
+
   /** Types with the same summary share a choice, which can only cost some time. */
   private final AtomicIntegerArray choices = new AtomicIntegerArray(Change.TYPE_SUMMARIES);
 
   long seed() {
     return seed;
+  }
+
+  /**
+   * Two keys are taken to be the same if their partitions, their tags and these 64 bits agree. The
+   * seeds are new and secret, so with a billion keys that is wrong in under one store in 10^12.
+   */
+  long fingerprintOf(Change change) {
+    return change.keyHash(fingerprintSeed);
   }
 
   /** A type that has never been stored is absent under any tag. */

@@ -32,8 +32,11 @@ final class ScannedEntries implements Closeable {
 
   private static final int NONE = -1;
 
+  /** No size needs this bit. */
+  private static final long IN_A_BLOCK = Long.MIN_VALUE;
+
   interface Visitor {
-    void visit(long slot, long keyHash, int liveBytes, int lastingBytes);
+    void visit(long slot, long fingerprint, int liveBytes, int lastingBytes, boolean isInBlock);
   }
 
   /** Where a partition's full pages are in the file. */
@@ -61,13 +64,20 @@ final class ScannedEntries implements Closeable {
     Arrays.fill(pageNumbers, NONE);
   }
 
-  void add(int partition, long slot, long keyHash, int liveBytes, int lastingBytes)
+  void add(
+      int partition,
+      long slot,
+      long fingerprint,
+      int liveBytes,
+      int lastingBytes,
+      boolean isInBlock)
       throws IOException {
     int page = pageNumbers[partition] == NONE ? addPage(partition) : pageNumbers[partition];
     int used = usedBytes.getInt(page);
     int at = page * pageBytes + used;
-    pages.putLong(at, slot).putLong(at + Long.BYTES, keyHash);
-    pages.putLong(at + 2 * Long.BYTES, (long) liveBytes << Integer.SIZE | lastingBytes);
+    pages.putLong(at, slot).putLong(at + Long.BYTES, fingerprint);
+    long sizes = (long) liveBytes << Integer.SIZE | lastingBytes;
+    pages.putLong(at + 2 * Long.BYTES, isInBlock ? sizes | IN_A_BLOCK : sizes);
     used += BYTES_FOR_ONE;
     usedBytes.set(page, used == pageBytes ? 0 : used);
     if (used == pageBytes) {
@@ -152,8 +162,9 @@ final class ScannedEntries implements Closeable {
       visitor.visit(
           buffer.getLong(at),
           buffer.getLong(at + Long.BYTES),
-          (int) (sizes >>> Integer.SIZE),
-          (int) sizes);
+          (int) ((sizes & ~IN_A_BLOCK) >>> Integer.SIZE),
+          (int) sizes,
+          (sizes & IN_A_BLOCK) != 0);
     }
   }
 

@@ -18,7 +18,13 @@ import java.util.BitSet;
  * @param salt keeps a line from passing in another file
  * @param filter callers ask it first, so that most absent tags cost no read
  */
-record SlotFile(MappedFile words, long salt, int homeCount, int slotCount, TagFilter filter) {
+record SlotFile(
+    MappedFile words,
+    long salt,
+    int homeCount,
+    int slotCount,
+    TagFilter filter,
+    SummaryFile summaries) {
   static final int WORDS_IN_A_LINE = 8;
   static final int SLOTS_IN_A_LINE = WORDS_IN_A_LINE - 1;
 
@@ -29,6 +35,8 @@ record SlotFile(MappedFile words, long salt, int homeCount, int slotCount, TagFi
 
   interface Visitor {
     void visit(long slot) throws IOException;
+
+    default void skip(long slot) {}
   }
 
   static int wordOf(int place) {
@@ -105,22 +113,34 @@ record SlotFile(MappedFile words, long salt, int homeCount, int slotCount, TagFi
     prefetch.add(words, (long) wordOf(Math.min(home + USUAL_STEPS, homeCount)) * Long.BYTES);
   }
 
-  /** Visits each slot in order, except those at the skipped places. */
+  /** Visits each slot in order, but skips those at the given places. */
   void visitAll(BitSet skipped, Visitor visitor) throws IOException {
-    words.requestPages(0, words.sizeBytes());
+    words.load();
     int placeCount = (int) (words.sizeBytes() / Long.BYTES / WORDS_IN_A_LINE * SLOTS_IN_A_LINE);
     long[] line = new long[SLOTS_IN_A_LINE];
+    int[] places = new int[SLOTS_IN_A_LINE];
     for (int first = 0; first < placeCount; first += SLOTS_IN_A_LINE) {
       checkLineOf(first);
       int count = 0;
       for (int i = 0; i < SLOTS_IN_A_LINE; i++) {
         line[count] = wordAt(wordOf(first) + i);
-        count += Long.signum(line[count]) & (skipped.get(first + i) ? 0 : 1);
+        places[count] = first + i;
+        count += Long.signum(line[count]) & 1;
       }
       for (int i = 0; i < count; i++) {
-        visitor.visit(line[i]);
+        if (skipped.get(places[i])) {
+          visitor.skip(line[i]);
+        } else {
+          visitor.visit(line[i]);
+        }
       }
     }
+  }
+
+  /** No reader may have it any more. */
+  void close() {
+    words.close();
+    summaries.bytes().close();
   }
 
   private void checkLineOf(int place) throws StoreCorrupted {

@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /** Makes a {@link SlotFile} from slots that come in the order of their tags. */
 final class SlotFileWriter implements Closeable {
   private final FileChannel channel;
+  private final SummaryFile.Writer summaries;
   private final ByteBuffer buffer;
   private final long[] words;
   private final int homeCount;
@@ -34,15 +35,27 @@ final class SlotFileWriter implements Closeable {
   SlotFileWriter(Path file, ByteBuffer buffer, int maxSlots, TagFilter.Builder filter)
       throws IOException {
     this.filter = filter;
-    channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE);
+    channel = openUnlinked(file);
+    summaries = new SummaryFile.Writer(openUnlinked(file));
     this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
     words = new long[buffer.capacity() / Long.BYTES];
     homeCount = maxSlots + maxSlots / 4 + 1;
   }
 
+  /** For a slot without a summary. */
   void add(long slot) throws IOException {
+    add(slot, 0, EntrySizes.NONE);
+  }
+
+  void add(long slot, long fingerprint, int sizes) throws IOException {
     putAt(Math.max(nextPlace, IndexSlot.homeOf(IndexSlot.tagIn(slot), homeCount)), slot);
-    filter.add(IndexSlot.tagIn(slot));
+    int tag = IndexSlot.tagIn(slot);
+    if (!IndexSlot.isOfAName(tag)) {
+      summaries.add(fingerprint, sizes);
+    }
+    if (IndexSlot.isOfAName(tag) || sizes == EntrySizes.NONE) {
+      filter.add(tag);
+    }
     slotCount++;
   }
 
@@ -51,12 +64,20 @@ final class SlotFileWriter implements Closeable {
     write(Math.ceilDiv(nextPlace, SLOTS_IN_A_LINE) * WORDS_IN_A_LINE - writtenWords);
     MappedFile mapped = new MappedFile(channel, (long) writtenWords * Long.BYTES);
     mapped.load();
-    return new SlotFile(mapped, salt, homeCount, slotCount, filter.buildBeside(mapped));
+    return new SlotFile(
+        mapped, salt, homeCount, slotCount, filter.buildBeside(mapped), summaries.finish());
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (channel) {
+      summaries.close();
+    }
+  }
+
+  /** The file loses its name at once, so the next one can have it. */
+  private static FileChannel openUnlinked(Path file) throws IOException {
+    return FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE);
   }
 
   private void putAt(int place, long slot) throws IOException {

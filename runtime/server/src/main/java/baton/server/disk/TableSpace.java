@@ -14,8 +14,9 @@ final class TableSpace {
   /** For each table, if all of them fit in half of what they may take. */
   private static final int USUAL_SLOTS = 32_768;
 
-  /** The slot itself, and the place of the one that it may outdate. */
-  private static final int HEAP_BYTES_FOR_A_SLOT = Long.BYTES + Integer.BYTES;
+  /** The slot itself, the place of the one that it may outdate, and its summary. */
+  private static final int HEAP_BYTES_FOR_A_SLOT =
+      Long.BYTES + Integer.BYTES + RecentSummaries.HEAP_BYTES_FOR_A_SLOT;
 
   /** Fewer would not pay for making a file. */
   private static final int MIN_SLOTS = 256;
@@ -75,10 +76,11 @@ final class TableSpace {
     slotsWithoutFiles.addAndGet(change);
   }
 
-  SlotFileWriter newFile(int slotCount, int nameCount) throws IOException {
+  SlotFileWriter newFile(int slotCount, int countWithoutSummary) throws IOException {
     // A file loses its name as soon as it is open, but two threads may be opening one at once.
     Path file = folder.resolve("table" + Thread.currentThread().threadId());
-    TagFilter.Builder filter = new TagFilter.Builder(nameCount, maxFilterBytes / tableCount.get());
+    TagFilter.Builder filter =
+        new TagFilter.Builder(countWithoutSummary, maxFilterBytes / tableCount.get());
     return new SlotFileWriter(file, buffers.get(), slotCount, filter);
   }
 }

@@ -6,9 +6,10 @@ import baton.server.memory.MappedFile;
 import java.lang.foreign.MemorySegment;
 
 /**
- * A Bloom filter of the tags in a {@link SlotFile} that were made from names, which are mostly
- * request IDs. Nearly every request has a new ID, and this says so without a read of the file,
- * which may be on the disk. It is outside the heap, since each merge replaces it.
+ * A Bloom filter of the tags of those slots in a {@link SlotFile} that have no summary. No tag of a
+ * name has one, and those are mostly request IDs. Nearly every request has a new ID, and this says
+ * so without a read of the file, which may be on the disk. It is outside the heap, since each merge
+ * replaces it.
  *
  * <p>All the bits of a tag are in one word, so a look-up misses the processor's cache once.
  */
@@ -20,9 +21,11 @@ record TagFilter(MemorySegment words, int wordCount, int tagCount) {
 
   /** False only if the file has no such tag. */
   boolean mayHave(int tag) {
-    if (!IndexSlot.isOfAName(tag)) {
-      return true;
-    }
+    return !IndexSlot.isOfAName(tag) || mayHaveWithoutSummary(tag);
+  }
+
+  /** False only if each slot with that tag, if there is any, has a summary. */
+  boolean mayHaveWithoutSummary(int tag) {
     long bits = bitsOf(tag);
     return (words.getAtIndex(JAVA_LONG, IndexSlot.homeOf(tag, wordCount)) & bits) == bits;
   }
@@ -43,10 +46,8 @@ record TagFilter(MemorySegment words, int wordCount, int tagCount) {
     }
 
     void add(int tag) {
-      if (IndexSlot.isOfAName(tag)) {
-        words[IndexSlot.homeOf(tag, words.length)] |= bitsOf(tag);
-        tagCount++;
-      }
+      words[IndexSlot.homeOf(tag, words.length)] |= bitsOf(tag);
+      tagCount++;
     }
 
     /** The filter lasts until that file is closed. */

@@ -19,6 +19,9 @@ import java.util.Objects;
 public final class MappedFile implements AutoCloseable {
   static final int PAGE_BYTES = 4 << 10;
 
+  /** Linux reads no more for one request than the device's read-ahead, which is this by default. */
+  private static final int BYTES_IN_A_REQUEST = 128 << 10;
+
   private static final ValueLayout.OfLong LONG =
       JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
@@ -54,7 +57,10 @@ public final class MappedFile implements AutoCloseable {
 
   /** Has the system start to read those bytes from the disk, unless it has them in memory. */
   public void requestPages(long position, long length) {
-    advise(Madvise.WILL_NEED, position, length);
+    long end = Math.min(sizeBytes, position + length);
+    for (long from = position; from < end; from += BYTES_IN_A_REQUEST) {
+      advise(Madvise.WILL_NEED, from, Math.min(BYTES_IN_A_REQUEST, end - from));
+    }
   }
 
   /** The pages that hold those bytes, as far as the file has them. */

@@ -126,6 +126,7 @@ class HashDiskTest {
           }
         }
         assertThat(contents(disk)).isEqualTo(model);
+        disk.settledLiveBytes();
         assertThat(disk.lastingBytes(BitSet.valueOf(new long[] {(1 << PARTITIONS) - 1})))
             .isEqualTo(
                 model.entrySet().stream()

@@ -90,7 +90,13 @@ class SlotFileTest {
             FileChannel.open(Files.write(folder.resolve("harmed"), bytes.array()));
         MappedFile mapped = new MappedFile(channel, channel.size())) {
       SlotFile harmed =
-          new SlotFile(mapped, file.salt(), file.homeCount(), file.slotCount(), file.filter());
+          new SlotFile(
+              mapped,
+              file.salt(),
+              file.homeCount(),
+              file.slotCount(),
+              file.filter(),
+              file.summaries());
       int line = harmedWord / SlotFile.WORDS_IN_A_LINE;
       for (long slot : slots) {
         int tag = IndexSlot.tagIn(slot);

@@ -25,7 +25,7 @@ class TagFilterTest {
     assertThat(Arrays.stream(tags(true)).filter(file.filter()::mayHave).count())
         .isLessThan(COUNT / 40);
     assertThat(Arrays.stream(tags(false)).allMatch(file.filter()::mayHave)).isTrue();
-    file.words().close();
+    file.close();
   }
 
   @Test
@@ -34,7 +34,7 @@ class TagFilterTest {
 
     assertThat(file.filter().words().byteSize()).isLessThan(4_096);
     assertThat(Arrays.stream(stored).allMatch(file.filter()::mayHave)).isTrue();
-    file.words().close();
+    file.close();
   }
 
   private int[] tags(boolean areOfNames) {
