@@ -1,5 +1,5 @@
 # UNTESTED: no pod has run from it. See ../README.md.
-# The workers. A pod hands its partitions over when it is stopped. Lower `replicas` only by ../update-pods, since Kubernetes would stop several at once.
+# The workers. A pod hands its partitions over when it is stopped. Scale by ../update-pods, which removes pods only while all are ready.
 apiVersion: v1
 kind: Service
 metadata:
@@ -63,7 +63,7 @@ spec:
             - --listen=0.0.0.0 # Tokens then cross the pod network in the clear, unless you add --tls-cert.
             - --dir=/data/worker
             - --log=baton-log-0.baton-log:9092,baton-log-1.baton-log:9092,baton-log-2.baton-log:9092
-            - --expect-workers=4
+            - --expect-workers=4 # The fewest that you ever run. Scaling leaves it alone, so that no other pod is replaced.
             - --call-token-file=/tokens/call
             - --admin-token-file=/tokens/admin
             - --monitor-token-file=/tokens/monitor

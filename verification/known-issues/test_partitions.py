@@ -1,11 +1,11 @@
 """Cuts in a cluster so large that each worker watches only its row and its column."""
-import itertools
 import random
 import time
 
 from harness.network import connections, dropping
 from marks import not_in_ci, promise
-from rig import Client, Site, app, entry, settings, wait
+from rig import Client, Site, app, entry, settings, wait, write
+from toolchains import CLASS_PATH, jdk
 
 SHEETS = """
   public static class Sheet extends Entity {
@@ -47,13 +47,24 @@ def test_the_majority_goes_on_when_the_leaders_row_is_cut_off(control):
     assert of_many > 12
 
 
-def partition_of(key):
-    mixed = 0
-    for letter in key:
-        mixed = (31 * mixed + ord(letter)) % 2**32
-    for shift, factor in (16, 0x85EBCA6B), (13, 0xC2B2AE35), (16, 1):
-        mixed = (mixed ^ mixed >> shift) * factor % 2**32
-    return mixed % 4096
+KEYS = """
+import baton.command.TopicOptions;
+import baton.engine.cluster.control.ControlLogState;
+import baton.server.kafka.KafkaLog;
+import baton.server.net.Address;
+
+void main(String[] words) throws Exception {
+  var log = new KafkaLog(new TopicOptions().at(Stream.of(words[0].split(",")).map(Address::parse).toList()));
+  var partitioner = ControlLogState.read(log).snapshot().orElseThrow().partitioner();
+  Stream.of(words).skip(1).map(Integer::parseInt).forEach(wanted -> IO.println(
+      Stream.iterate(0, i -> i + 1).map(i -> "s" + i).filter(key -> partitioner.partitionOf(key) == wanted).findFirst().get()));
+  System.exit(0);
+}"""
+
+
+def keys_of(site, partitions):
+    """A key for each of those partitions. Only whoever can read the log can find such keys."""
+    return jdk("java", "--enable-native-access=ALL-UNNAMED", "-cp", CLASS_PATH, write("Keys.java", KEYS), site.log, *partitions).split()
 
 
 @not_in_ci(THIRTY_WORKERS)
@@ -61,7 +72,7 @@ def test_a_cut_between_an_owner_and_its_standbys_fills_no_heap(control):
     site, roster = thirty_workers()
     assert len(site.lines("entered generation")) == 30, "the workers did not start together, so the partitions' places are not known"
     first = 11 * 137  # The first partition of place 11. Each of the next workers is the standby of twelve.
-    keys = [next(key for i in itertools.count() if partition_of(key := f"s{i}") == first + 12 * (n % 4) + n // 4) for n in range(30)]
+    keys = keys_of(site, [first + 12 * (n % 4) + n // 4 for n in range(30)])
     assert site.batch([entry("make", key) for key in keys])
     with cut(roster[11:12], [] if control else roster[12:16]):
         for _ in range(100):

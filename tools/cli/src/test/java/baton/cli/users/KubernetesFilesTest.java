@@ -68,11 +68,9 @@ class KubernetesFilesTest {
         .containsExactly("OnDelete");
   }
 
-  /** Each line of {@code states} is what one listing of the pods gives. */
   @Test
   void podsAreRemovedAndReplacedOnlyWhileAllAreReady(@TempDir Path folder) throws IOException {
-    Files.writeString(
-        folder.resolve("states"),
+    String states =
         """
         w-0 old False;w-1 old True;w-2 old True
         w-0 old True;w-1 old True;w-2 old True
@@ -82,7 +80,28 @@ class KubernetesFilesTest {
         w-0 old True;w-1 new
         w-0 old True;w-1 new True
         w-0 new True;w-1 new True
-        """);
+        """;
+
+    assertThat(changesToScale(folder, 3, 2, states))
+        .containsExactly(
+            "2 --replicas=2",
+            "4 /api/v1/namespaces/shop/pods/w-1/eviction",
+            "7 /api/v1/namespaces/shop/pods/w-0/eviction");
+  }
+
+  @Test
+  void scalingIsOneStepAndReplacesNoPod(@TempDir Path up, @TempDir Path down) throws IOException {
+    String two = "w-0 new True;w-1 new True\n";
+    String four = "w-0 new True;w-1 new True;w-2 new True;w-3 new True\n";
+
+    assertThat(changesToScale(up, 2, 4, two + four)).containsExactly("1 --replicas=4");
+    assertThat(changesToScale(down, 4, 2, four + two)).containsExactly("1 --replicas=2");
+  }
+
+  /** Each line of {@code states} is what one listing of the pods gives. */
+  private static List<String> changesToScale(Path folder, int from, int to, String states)
+      throws IOException {
+    Files.writeString(folder.resolve("states"), states);
     Files.writeString(
         folder.resolve("kubectl"),
         """
@@ -98,15 +117,11 @@ class KubernetesFilesTest {
     try (Terminal terminal = new Terminal(folder)) {
       Terminal.Output output =
           terminal.run(
-              "chmod +x kubectl; echo 3 >replicas; PATH=$PWD:$PATH UPDATE_PODS_PAUSE_SECONDS=0 timeout 60 '%s' w 2"
-                  .formatted(DEPLOY.resolve("update-pods")));
+              "chmod +x kubectl; echo %d >replicas; PATH=$PWD:$PATH UPDATE_PODS_PAUSE_SECONDS=0 timeout 60 '%s' w %d"
+                  .formatted(from, DEPLOY.resolve("update-pods"), to));
 
       assertThat(output.status()).as(output.text()).isZero();
-      assertThat(Files.readAllLines(folder.resolve("changes")))
-          .containsExactly(
-              "2 --replicas=2",
-              "4 /api/v1/namespaces/shop/pods/w-1/eviction",
-              "7 /api/v1/namespaces/shop/pods/w-0/eviction");
+      return Files.readAllLines(folder.resolve("changes"));
     }
   }
 
