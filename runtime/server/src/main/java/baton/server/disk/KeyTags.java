@@ -2,6 +2,7 @@ package baton.server.disk;
 
 import baton.engine.state.Change;
 import baton.engine.state.HashedKey;
+import baton.engine.state.Partitions;
 import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
@@ -25,7 +26,7 @@ final class KeyTags {
   private final long fingerprintSeed = new SecureRandom().nextLong();
 
   /** Types with the same summary share a choice, which can only cost some time. */
-  private final AtomicIntegerArray choices = new AtomicIntegerArray(Change.TYPE_SUMMARIES);
+  private final AtomicIntegerArray choices = new AtomicIntegerArray(Change.TYPE_SUMMARIES + 1);
 
   long seed() {
     return seed;
@@ -41,18 +42,26 @@ final class KeyTags {
 
   /** A type that has never been stored is absent under any tag. */
   int of(HashedKey key) {
-    boolean isByName = choices.get(key.typeSummary()) == BY_NAME;
+    boolean isByName = choices.get(choiceOf(key.partition(), key.typeSummary())) == BY_NAME;
     return IndexSlot.tagOf(isByName ? key.nameHash(seed) : key.hash(), isByName);
   }
 
   /** For a change that is in the store. */
   int of(StoreEntry entry) {
     Change change = entry.change();
-    int type = change.typeSummary();
+    int type = choiceOf(change.partition(), change.typeSummary());
     if (choices.get(type) == UNSEEN) {
       choices.compareAndSet(type, UNSEEN, entry.isInBlock() ? BY_NAME : BY_KEY);
     }
     boolean isByName = choices.get(type) == BY_NAME;
     return IndexSlot.tagOf(isByName ? change.nameHash(seed) : change.keyHash(seed), isByName);
+  }
+
+  /**
+   * The worker's own records have no type, and are the first in every store. They must not choose
+   * for the records of requests, whose type has no name either.
+   */
+  private static int choiceOf(int partition, int typeSummary) {
+    return partition < Partitions.COUNT ? typeSummary : Change.TYPE_SUMMARIES;
   }
 }

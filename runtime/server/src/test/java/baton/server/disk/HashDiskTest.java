@@ -72,6 +72,17 @@ class HashDiskTest {
     assertThat(files()).hasSizeLessThan(15).doesNotContain(folder.resolve("0.entries"));
   }
 
+  @Test
+  void theWorkersOwnRecordsDoNotKeepRequestsOutOfTheFilter() throws IOException {
+    byte[] request = StateKey.ofRequest("r1").encode(Partitioner.UNKEYED);
+    try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
+      disk.write(List.of(new Change(new byte[] {-1, -1, 's'}, new byte[1])));
+      writeCold(disk, List.of(new Change(request, new byte[1])));
+
+      assertThat(IndexSlot.isOfAName(disk.tagOf(request))).isTrue();
+    }
+  }
+
   /** Only the last file may be torn by a loss of power. */
   @Test
   void aFileIsSyncedBeforeTheNextBegins() throws Exception {
