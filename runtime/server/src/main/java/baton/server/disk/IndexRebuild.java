@@ -5,12 +5,10 @@ import baton.server.disk.EntryFormat.Erasure;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -231,18 +229,45 @@ final class IndexRebuild {
     /** In order, and those that keys share only once. Call it once, after the last visit. */
     void addSlotsTo(SortedSlots all) {
       reportOutdated();
-      long[] sorted = slots.elements();
-      long[] places = new long[sorted.length];
-      Arrays.setAll(places, place -> place);
-      LongArrays.radixSort(sorted, places, 0, slots.size());
-      for (int i = 0; i < slots.size(); i++) {
-        if (i == 0 || sorted[i] != sorted[i - 1]) {
-          int at = (int) places[i];
+      long previous = IndexSlot.EMPTY;
+      for (int at : placesInOrder()) {
+        if (slots.getLong(at) != previous) {
+          previous = slots.getLong(at);
           int sizes =
               EntrySizes.of(liveSizes.getInt(at), lastingSizes.getInt(at), inBlocks.get(at));
-          all.add(sorted[i], fingerprints.getLong(at), sizes);
+          all.add(previous, fingerprints.getLong(at), sizes);
         }
       }
+    }
+
+    /** Tags are uniform, so a counting sort into as many buckets as slots leaves few to move. */
+    private int[] placesInOrder() {
+      int count = slots.size();
+      int[] ends = new int[count + 1];
+      for (int at = 0; at < count; at++) {
+        ends[bucketOf(at) + 1]++;
+      }
+      for (int bucket = 1; bucket < count; bucket++) {
+        ends[bucket] += ends[bucket - 1];
+      }
+      int[] places = new int[count];
+      for (int at = 0; at < count; at++) {
+        places[ends[bucketOf(at)]++] = at;
+      }
+      for (int i = 1; i < count; i++) {
+        int place = places[i];
+        int to = i;
+        for (; to > 0 && slots.getLong(places[to - 1]) > slots.getLong(place); to--) {
+          places[to] = places[to - 1];
+        }
+        places[to] = place;
+      }
+      return places;
+    }
+
+    private int bucketOf(int place) {
+      int count = slots.size();
+      return IndexSlot.homeOf(IndexSlot.tagIn(slots.getLong(place)), passes * count) - pass * count;
     }
 
     private void reportOutdated() {
