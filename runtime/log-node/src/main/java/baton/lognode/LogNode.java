@@ -256,6 +256,8 @@ public final class LogNode {
     ControllerChangeDetector changes = new ControllerChangeDetector(settings.self());
     Watches.repeated(
         "controller-changes", TAKEOVER_POLL_MILLIS, () -> fenceSilentPredecessor(kafka, changes));
+    Watches.repeated(
+        "single-syncs", SingleSyncLog.POLL_MILLIS, () -> SingleSyncLog.installIn(kafka.logs()));
     Watches.repeated("first-sync", FIRST_SYNC_POLL_MILLIS, () -> noteFirstSync(kafka));
     Watches.repeated("pin", FIRST_SYNC_POLL_MILLIS, () -> pin.moveTo(ownHoldings().topicIds()));
     Watches.repeated("missed-peers", NOTE_MILLIS, admission::watchMissedPeers);
