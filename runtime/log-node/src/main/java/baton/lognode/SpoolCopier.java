@@ -44,8 +44,8 @@ final class SpoolCopier {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final int POLLS_BETWEEN_REMINDERS = 100;
 
-  /** One of this node's spools, and the other nodes that have one of that log. */
-  private record Own(TopicPartition partition, Uuid topicId, Set<Integer> peers) {}
+  /** One of this node's spools, and all nodes that have one of that log. */
+  private record Own(TopicPartition partition, Uuid topicId, Set<Integer> nodes) {}
 
   private interface Pages {
     byte[] from(long offset) throws IOException;
@@ -74,9 +74,9 @@ final class SpoolCopier {
    */
   void copyBeforeTheBroker(RunningKafka kafka, List<Integer> heard, long admittedNanos)
       throws IOException, InterruptedException {
-    ownSpools(kafka.image()).forEach(spool -> owed.addAll(spool.peers()));
-    if (owed.isEmpty()) {
-      return;
+    owed.addAll(peers.settings().others());
+    if (ownSpools(kafka.image()).isEmpty()) {
+      return; // Only a trusted disk can miss a spool here, and it then copies late.
     }
     // After this, an answer of the last process helps to commit nothing that a peer gets later.
     TimeUnit.NANOSECONDS.sleep(
@@ -129,15 +129,15 @@ final class SpoolCopier {
 
   private void copyFrom(int peer, RunningKafka kafka, Copy copy) throws IOException {
     Donors donors = new Donors(peers, folder);
+    List<Own> shared = ownSpools(kafka.image());
+    shared.removeIf(spool -> !spool.nodes().contains(peer));
+    if (!shared.isEmpty() && peers.ask(peer, Peers.PATIENT_MILLIS).isEmpty()) {
+      return;
+    }
     try {
-      if (peers.ask(peer, Peers.PATIENT_MILLIS).isEmpty()) {
-        return;
-      }
-      for (Own spool : ownSpools(kafka.image())) {
-        if (spool.peers().contains(peer)) {
-          String topic = spool.partition().topic();
-          copy.run(spool, offset -> donors.ask(peer, new SpoolRequest(topic, offset)));
-        }
+      for (Own spool : shared) {
+        String topic = spool.partition().topic();
+        copy.run(spool, offset -> donors.ask(peer, new SpoolRequest(topic, offset)));
       }
       owed.remove(peer);
     } catch (Donors.Unreachable failure) {
@@ -201,15 +201,14 @@ final class SpoolCopier {
     List<Own> all = new ArrayList<>();
     for (TopicImage topic : image.topics().topicsById().values()) {
       if (SpoolTopic.isNamed(topic.name())) {
-        Set<Integer> others = new HashSet<>();
-        topic.partitions().values().forEach(each -> others.addAll(Replicas.toList(each.replicas)));
-        others.retainAll(peers.settings().others());
+        Set<Integer> nodes = new HashSet<>();
+        topic.partitions().values().forEach(each -> nodes.addAll(Replicas.toList(each.replicas)));
         topic
             .partitions()
             .forEach(
                 (number, each) -> {
                   if (Replicas.contains(each.replicas, self)) {
-                    all.add(new Own(new TopicPartition(topic.name(), number), topic.id(), others));
+                    all.add(new Own(new TopicPartition(topic.name(), number), topic.id(), nodes));
                   }
                 });
       }

@@ -11,6 +11,7 @@ import baton.engine.cluster.port.Streams;
 import baton.lognode.folder.KafkaFolder;
 import baton.lognode.folder.Segment;
 import baton.server.kafka.KafkaLog;
+import baton.server.kafka.KafkaSettings;
 import baton.server.kafka.SpoolTopic;
 import baton.server.kafka.Topic;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
@@ -50,6 +52,10 @@ class SpoolsOnKafkaTest {
     nodes.startAll();
     Topic.prepare(nodes.settings());
     log = new KafkaLog(nodes.settings());
+    prepareSpools();
+  }
+
+  private void prepareSpools() throws InterruptedException {
     while (patiently(log::prepareSpools).isEmpty()) {
       Thread.sleep(100);
     }
@@ -142,6 +148,27 @@ class SpoolsOnKafkaTest {
       assertThat(read(node).records()).containsOnlyOnce("committed");
     }
     assertThat(nodes.output()).doesNotContain("is damaged");
+  }
+
+  @Test
+  void soItDoesIfACopyIsOlderThanTheSpools() throws Exception {
+    nodes.awaitReady(0, 1, 2);
+    nodes.copyDisk(0);
+    log.close();
+    KafkaSettings later = nodes.settings("later", new Properties());
+    Topic.prepare(later);
+    log = new KafkaLog(later);
+    prepareSpools();
+    append(0, "committed").close();
+    append(1, "committed").close();
+    var _ = patiently(() -> log.append(Streams.CONTROL, List.of(new byte[1])));
+
+    nodes.kill(0);
+    nodes.restoreDisk(0);
+    nodes.start(0);
+    nodes.awaitServing(0);
+
+    assertThat(read(0).records()).containsOnlyOnce("committed");
   }
 
   @Test
