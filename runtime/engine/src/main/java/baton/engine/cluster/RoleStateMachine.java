@@ -6,6 +6,7 @@ import baton.engine.cluster.code.SwitchApproval;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.SpoolTail;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.membership.FailoverHandler;
 import baton.engine.cluster.membership.Joiner;
@@ -138,6 +139,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       membership.admitted();
     }
     Map<String, SwitchApproval> askedFor = Map.copyOf(approvals);
+    Generation last = generation;
     endRole();
     membership.use(wonClaim.logState().generation());
     services
@@ -156,6 +158,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
             services.peerSender(),
             services.localStore(),
             wonClaim,
+            last == null ? SpoolTail.NONE : last.spoolTail(),
             askedFor,
             this::founded);
   }

@@ -14,6 +14,7 @@ import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.RecordQueue;
+import baton.engine.cluster.control.SpoolTail;
 import baton.engine.cluster.control.SpoolTakeover;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.membership.Founding;
@@ -163,7 +164,11 @@ public final class SpoolSimulation {
   }
 
   private Leader startLeader() {
-    leaders.add(new Leader());
+    return startLeader(SpoolTail.NONE);
+  }
+
+  private Leader startLeader(SpoolTail own) {
+    leaders.add(new Leader(own));
     return leaders.getLast();
   }
 
@@ -224,6 +229,7 @@ public final class SpoolSimulation {
     private final WorkerClock clock = new WorkerClock(platform);
     private final Telemetry telemetry = new Telemetry(platform, Long.MAX_VALUE);
     private final Jobs jobs = newJobs();
+    private final SpoolTail own;
     private SpoolTakeover takeover;
     private ControlLogWriter writer;
     private long position;
@@ -231,7 +237,8 @@ public final class SpoolSimulation {
     private boolean isLeading;
     private boolean isStopped;
 
-    Leader() {
+    Leader(SpoolTail own) {
+      this.own = own;
       jobs.insist(
           _ -> {
             new ControlRecord.Claim(ControlLogState.read(connection).generation(), self)
@@ -256,6 +263,10 @@ public final class SpoolSimulation {
     private void end() {
       if (isLeading && eventLoop.chance(0.2)) {
         var _ = writer.closeSpools();
+      } else if (isLeading && !isCalm && eventLoop.chance(0.5)) {
+        stop();
+        writer.close();
+        startLeader(writer.spoolTail()); // The same worker, after another has failed.
       } else {
         stop();
       }
@@ -266,6 +277,7 @@ public final class SpoolSimulation {
         writer = new ControlLogWriter(clock, telemetry, this::newJobs, connection, state);
         takeover = new SpoolTakeover(telemetry, newJobs(), connection, state);
         takeover.start(
+            own,
             () -> {
               position = state.batches().size();
               takeover.recordIn(writer);

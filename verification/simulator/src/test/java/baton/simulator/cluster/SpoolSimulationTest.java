@@ -29,6 +29,7 @@ class SpoolSimulationTest {
         .containsKeys(
             "manifests_committed_by_spools",
             "manifests_adopted",
+            "own_spools_adopted",
             "spool_closed",
             "spools_emptied",
             "spools_damaged",

@@ -1,5 +1,6 @@
 package baton.simulator.cluster;
 
+import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +53,22 @@ class SpoolsTest extends ClusterFixture {
 
     assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 10 * SECOND)).isTrue();
     assertThat(total("manifests_adopted")).isPositive();
+  }
+
+  @Test
+  void aLeaderThatFollowsItselfNeedsNoSpool() {
+    formWithSpools();
+    cluster.log.takeDown(Streams.CONTROL, 1_500 * MILLI);
+    clients.sendOver(SECOND / 2);
+    eventLoop.runFor(SECOND);
+
+    machineOf(2).stop();
+    SimulatedSpools.NODES.forEach(spools::takeDownForGood);
+    clients.repeatAll();
+
+    assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 10 * SECOND)).isTrue();
+    assertThat(memberNames()).hasSize(2);
+    assertThat(total("own_spools_adopted")).isOne();
   }
 
   @Test

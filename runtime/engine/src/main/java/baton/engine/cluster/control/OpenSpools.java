@@ -3,7 +3,10 @@ package baton.engine.cluster.control;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Spool;
 import baton.steps.bytes.Tag;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The spools that may hold committed manifests which the control stream lacks. While there are any,
@@ -26,5 +29,24 @@ public record OpenSpools(@Tag(1) long series, @Tag(2) long copiedCount, @Tag(3) 
 
   public boolean isEmpty() {
     return all.isEmpty();
+  }
+
+  /**
+   * Rule 7. The unbroken run of this series that follows what is copied. A leader sends a manifest
+   * only once the last is committed, so all but the last of them are.
+   */
+  List<SpooledManifest> runAmong(List<SpooledManifest> found) {
+    Map<Long, SpooledManifest> byNumber = new HashMap<>();
+    found.stream().filter(this::lacks).forEach(each -> byNumber.put(each.number(), each));
+    List<SpooledManifest> run = new ArrayList<>();
+    while (byNumber.get(copiedCount + run.size()) instanceof SpooledManifest next) {
+      run.add(next);
+    }
+    return run;
+  }
+
+  /** Whether it is of these spools, and not yet copied. */
+  boolean lacks(SpooledManifest manifest) {
+    return !isEmpty() && manifest.series() == series && manifest.number() >= copiedCount;
   }
 }

@@ -22,7 +22,7 @@ final class SpoolReadings {
           epoch == opened.epoch() ? opened.firstOffset() : 0,
           record -> {
             SpooledManifest found = SpooledManifest.from(record);
-            if (found.series() == listed.series() && found.number() >= listed.copiedCount()) {
+            if (listed.lacks(found)) {
               uncopied.add(found);
             }
           });
@@ -59,22 +59,10 @@ final class SpoolReadings {
     return true;
   }
 
-  /**
-   * Rule 7. The unbroken run of that entry's series that follows what it calls copied. A leader
-   * sends a manifest only once the last is committed, so all but the last of them are.
-   */
+  /** What follows that entry, which may be later than the one that listed the spools. */
   List<SpooledManifest> after(OpenSpools latest) {
-    Map<Long, SpooledManifest> byNumber = new HashMap<>();
-    for (Reading reading : byNode.values()) {
-      reading.records().forEach(found -> byNumber.put(found.number(), found));
-    }
-    List<SpooledManifest> run = new ArrayList<>();
-    while (!latest.isEmpty()
-        && latest.series() == listed.series()
-        && byNumber.containsKey(latest.copiedCount() + run.size())) {
-      run.add(byNumber.get(latest.copiedCount() + run.size()));
-    }
-    return run;
+    return latest.runAmong(
+        byNode.values().stream().flatMap(reading -> reading.records().stream()).toList());
   }
 
   /** Whether two spools have it, or may have had it, when they were read. */

@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * What the winner of a claim does first, if the last leader has left spools open. It seals them,
- * and adopts the manifests that they hold and the control stream lacks.
+ * and adopts the manifests that they hold and the control stream lacks. A leader that follows
+ * itself has those in memory, which is quicker (journal page 514).
  */
 public final class SpoolTakeover {
   private static final int FAILURES_BEFORE_PREPARING = 20;
@@ -34,10 +35,18 @@ public final class SpoolTakeover {
     readings = new SpoolReadings(inherited);
   }
 
-  /** Calls back, at once if it can, when the state has every manifest that will ever count. */
-  public void start(Runnable done) {
+  /**
+   * Calls back, at once if it can, when the state has every manifest that will ever count.
+   *
+   * @param own what this worker has left as a leader
+   */
+  public void start(SpoolTail own, Runnable done) {
     if (readings.areEnough()) {
-      adopt(done);
+      adopt(List.of(), done);
+      return;
+    } else if (own.covers(inherited)) {
+      telemetry.count("own_spools_adopted", 1);
+      adopt(inherited.runAmong(own.manifests()), done);
       return;
     }
     for (Opened opened : inherited.all()) {
@@ -46,7 +55,7 @@ public final class SpoolTakeover {
           reading -> {
             readings.add(reading);
             if (readings.areEnough()) {
-              adopt(done);
+              adopt(readings.after(inherited), done);
             }
           });
     }
@@ -92,9 +101,9 @@ public final class SpoolTakeover {
     }
   }
 
-  private void adopt(Runnable done) {
+  private void adopt(List<SpooledManifest> run, Runnable done) {
     close();
-    adopted = readings.after(inherited);
+    adopted = run;
     if (!adopted.isEmpty()) {
       telemetry.count("manifests_adopted", adopted.size());
     }

@@ -10,6 +10,7 @@ import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -121,6 +122,7 @@ final class SpoolWriter {
   private final Periodic openings;
   private final Periodic trims;
   private final SortedMap<Integer, Link> links = new TreeMap<>();
+  private final Deque<SpooledManifest> tail = new ArrayDeque<>();
   private List<Integer> nodes = List.of();
   private OpenSpools lastCommitted = OpenSpools.NONE;
   private long series;
@@ -159,6 +161,11 @@ final class SpoolWriter {
     List.copyOf(links.values()).forEach(this::close);
   }
 
+  /** Call it only once nothing more can be sent. */
+  SpoolTail tail() {
+    return new SpoolTail(series, lastCommitted.copiedCount(), List.copyOf(tail));
+  }
+
   /** Whether the control stream lists no spool, and none is about to be. */
   boolean areAllClosed() {
     return links.isEmpty() && lastCommitted.isEmpty();
@@ -192,7 +199,11 @@ final class SpoolWriter {
       throw new IllegalStateException("two manifests are in flight");
     }
     long number = manifestCount++;
-    byte[] record = usesSpools ? new SpooledManifest(series, number, entries).toBytes() : null;
+    byte[] record = null;
+    if (usesSpools) {
+      tail.add(new SpooledManifest(series, number, entries));
+      record = tail.getLast().toBytes();
+    }
     latest = new Flight(number, clock.realMillis(), record, committed);
     links.values().forEach(this::advance);
     return latest;
@@ -222,6 +233,7 @@ final class SpoolWriter {
   /** Says that the last {@link #entryAfter} is committed in the control stream. */
   void committed(OpenSpools entry) {
     lastCommitted = entry;
+    tail.removeIf(manifest -> manifest.number() < entry.copiedCount());
     for (Opened opened : entry.all()) {
       Link link = links.get(opened.node());
       link.copiedOffset = opened.firstOffset();

@@ -20,7 +20,8 @@
  *   <li>Manifests commit in order, at two spools or in the control stream ({@code SpoolWriter}).
  *   <li>A spool is used over one connection, and an answer counts only at the very next offset.
  *   <li>A spool stays listed until all that it was sent is in the control stream.
- *   <li>The winner of a claim seals a spool before it reads it ({@code SpoolTakeover}).
+ *   <li>The winner of a claim seals a spool before it reads it ({@code SpoolTakeover}), unless it
+ *       wrote that spool itself ({@code SpoolTail}).
  *   <li>Of each pair of listed spools it needs one whose epoch is unchanged, or else both ({@code
  *       SpoolReadings}).
  *   <li>It adopts the unbroken run of the last leader's manifests that follows the control
