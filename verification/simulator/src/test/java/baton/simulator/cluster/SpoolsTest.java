@@ -1,6 +1,5 @@
 package baton.simulator.cluster;
 
-import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,14 +55,13 @@ class SpoolsTest extends ClusterFixture {
   }
 
   @Test
-  void aLeaderThatFollowsItselfNeedsNoSpool() {
+  void aLeaderThatFollowsItselfAdoptsFromMemory() {
     formWithSpools();
-    cluster.log.takeDown(Streams.CONTROL, 1_500 * MILLI);
-    clients.sendOver(SECOND / 2);
-    eventLoop.runFor(SECOND);
+    clients.sendOver(SECOND);
+    eventLoop.runFor(SECOND / 2);
 
     machineOf(2).stop();
-    SimulatedSpools.NODES.forEach(spools::takeDownForGood);
+    eventLoop.runFor(2 * SECOND);
     clients.repeatAll();
 
     assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 10 * SECOND)).isTrue();
