@@ -65,6 +65,7 @@ public final class LogNode {
   private static final int TAKEOVER_POLL_MILLIS = 20;
   private static final int LAST_CHANCE_MILLIS = 100;
   private static final int RESIGNATION_POLL_MILLIS = 250;
+  private static final Duration LATECOMERS_CHANCE = Duration.ofSeconds(10);
   private static final Duration SUCCESSORS_CHANCE = Duration.ofSeconds(4);
 
   private final LogNodeSettings settings;
@@ -307,9 +308,15 @@ public final class LogNode {
    * The way back from the loss of half the disks or more. A node that is down may still have its
    * own.
    */
-  private void voteAloneIfTheMajorityIsLost() throws IOException {
-    List<NodeStatus> heard =
-        peers.askAll(Peers.PATIENT_MILLIS).stream().flatMap(Optional::stream).toList();
+  private void voteAloneIfTheMajorityIsLost() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    List<NodeStatus> heard;
+    do { // Where a disk is seen to be lost, a node that starts together with this one gets time.
+      Thread.sleep(POLL_MILLIS);
+      heard = peers.askAll(Peers.PATIENT_MILLIS).stream().flatMap(Optional::stream).toList();
+    } while (heard.size() < settings.nodes().size()
+        && !heard.stream().allMatch(NodeStatus::voting)
+        && System.nanoTime() - startNanos < LATECOMERS_CHANCE.toNanos());
     if (heard.size() < settings.nodes().size()) {
       return;
     }
