@@ -50,8 +50,8 @@ final class NextRelease {
         "\\)\\s+implements ControlEntry \\{",
         """
         , @Tag(value = 90, since = %1$d) boolean novelty, @Tag(91) String hint $0
-        public Roster(long generation, List<PartitionAssignment> all, DeployedCode code, int version) {
-          this(generation, all, code, version, version >= %1$d, "a hint");
+        public Roster(long generation, List<PartitionAssignment> all, DeployedCode code, int version, List<Provider> providers) {
+          this(generation, all, code, version, providers, version >= %1$d, "a hint");
         }
         """
             .formatted(VERSION));
