@@ -107,6 +107,7 @@ final class Generation implements MemberChannel {
             services.membership(),
             roster,
             () -> memberRole().latestSnapshot(),
+            failed -> leaderRole == null ? 0 : leaderRole.drainWithout(failed),
             outcomes);
     links =
         new Links(
@@ -389,7 +390,10 @@ final class Generation implements MemberChannel {
       case Ready.Cut cut -> memberRole.cut(cut);
       case Ready.Time(long millis) -> heardTime(millis);
       case Ready.Ran() -> leaderRole.ran();
-      case Ready.Committed() -> leaderRole.committed();
+      case Ready.Committed() -> {
+        leaderRole.committed();
+        failover.claimIfSupported();
+      }
       case Ready.Failed(VisitFailure failure) -> {
         services.crashes().failed(failure, roster.generation());
         defer(() -> failover.broken(failure.getMessage()));

@@ -32,6 +32,7 @@ import baton.engine.cluster.wire.Message;
 import baton.engine.cluster.wire.PeerMessage;
 import baton.engine.cluster.wire.PeerSender;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -181,6 +182,11 @@ final class LeaderRole {
 
   void startFeedAt(Checkpoint start) {
     snapshotCoordinator.startFeedAt(start);
+  }
+
+  /** See {@link Ordering#drainWithout}. */
+  long drainWithout(Set<Integer> failed) {
+    return ordering.drainWithout(failed);
   }
 
   void ran() {

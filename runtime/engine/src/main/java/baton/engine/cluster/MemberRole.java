@@ -238,6 +238,7 @@ final class MemberRole {
         .filter(cut -> cut.fits(firstSnapshot, channel.roster()))
         .flatMap(cut -> services.localStore().deltasOfCut(cut.generation(), cut.number(), owned))
         .ifPresent(deltas -> offerCut(deltas, owned));
+    scheduler.offerKeptWork(this::progressed);
     progressed();
   }
 
@@ -312,7 +313,10 @@ final class MemberRole {
     Optional<ProgramCache.Loaded> loaded = services.programCache().get(roster.code());
     long watermark =
         services.localStore().lowestWatermark(roster.assignments().get(channel.self()).owned());
-    if (loaded.isPresent() && !isReadingCut && watermark >= firstSnapshot.number()) {
+    if (loaded.isPresent()
+        && !isReadingCut
+        && !scheduler.awaitsKeptWork()
+        && watermark >= firstSnapshot.number()) {
       services.localStore().checkNotBeyond(firstSnapshot);
       services.localStore().heardOf(roster.code());
       code = loaded.get();

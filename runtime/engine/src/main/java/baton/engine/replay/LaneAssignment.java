@@ -19,8 +19,9 @@ import java.util.stream.Stream;
  *
  * @param batchCount how many batches the stretch has
  * @param lanes by worker, the indexes of its batches, in order
+ * @param bytes about what all lanes must hold
  */
-record LaneAssignment(int batchCount, List<IntList> lanes) {
+record LaneAssignment(int batchCount, List<IntList> lanes, long bytes) {
   /**
    * More would gain little, since the hottest lane sets the pace, and each would have less room.
    */
@@ -34,6 +35,15 @@ record LaneAssignment(int batchCount, List<IntList> lanes) {
    * had better run them, or the log does not say who first did.
    */
   static Optional<LaneAssignment> of(
+      List<LoggedBatch> batches, int workerCount, ReplayEnvironment environment, long budgetBytes) {
+    return Optional.of(longestOf(batches, workerCount, environment, budgetBytes))
+        .filter(
+            each ->
+                each.laneCount() > 1 && each.bytes >= budgetBytes / SMALLEST_STRETCHES_IN_A_BUDGET);
+  }
+
+  /** The same, however few or small the lanes are. */
+  static LaneAssignment longestOf(
       List<LoggedBatch> batches, int workerCount, ReplayEnvironment environment, long budgetBytes) {
     List<IntList> lanes = Stream.<IntList>generate(IntArrayList::new).limit(workerCount).toList();
     Map<Integer, Integer> workersByRunner = balance(batches, workerCount, environment, budgetBytes);
@@ -51,10 +61,7 @@ record LaneAssignment(int batchCount, List<IntList> lanes) {
         lanes.get(worker).add(count);
       }
     }
-    LaneAssignment assignment = new LaneAssignment(count, lanes);
-    boolean isWorthwhile =
-        LongStream.of(laneBytes).sum() >= budgetBytes / SMALLEST_STRETCHES_IN_A_BUDGET;
-    return isWorthwhile && assignment.laneCount() > 1 ? Optional.of(assignment) : Optional.empty();
+    return new LaneAssignment(count, lanes, LongStream.of(laneBytes).sum());
   }
 
   int laneCount() {

@@ -11,6 +11,7 @@ import baton.steps.bytes.ByteWriter;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -22,6 +23,8 @@ import java.util.Optional;
  * fetches the objects that the log names for them, and has a {@link ReplayHost} run them. That
  * writes back and forgets whenever its budget is spent, so the calls, their keys and the objects
  * each take at most one budget, beyond what a single request needs.
+ *
+ * <p>The first try leaves out the {@link KeptBatches}, if the rest is then one stretch.
  *
  * <p>After each stretch or slice every owner has the state at one position, so one that is full of
  * changes can have a snapshot cut there.
@@ -95,6 +98,9 @@ public final class ReplayCoordinator {
   /** What the lanes have run of the present stretch. */
   private final List<ReplayedCalls> replayedInLanes = new ArrayList<>();
 
+  /** Empty except during a first stretch that has all batches. */
+  private KeptBatches kept = KeptBatches.NONE;
+
   /** The end of the last stretch that the lanes have given up. */
   private long abandonedEnd;
 
@@ -125,16 +131,22 @@ public final class ReplayCoordinator {
     this.ports = ports;
     this.fingerprintKey = fingerprintKey;
     unparsed = new UnparsedAnswers(program, this.batches);
-    digests = new DigestCheck(start, this.batches, environment, unparsed::hasAnyIn);
+    digests =
+        new DigestCheck(
+            start,
+            this.batches,
+            environment,
+            logged -> kept.contains(logged) || unparsed.hasAnyIn(logged));
     reached = start;
   }
 
   /**
    * Call it once every owner has the state at the start. With nothing to replay, it ends at once.
    */
-  public void start() {
+  public void start(Map<Integer, KeptBatches.Offer> offersByWorker) {
     require(Stage.NEW);
-    goOn();
+    kept = new KeptBatches(offersByWorker, batches, reached.position());
+    assignTheRest().ifPresentOrElse(this::deal, this::goOnWithoutKeptWork);
   }
 
   public void receive(byte[] answer) {
@@ -197,6 +209,22 @@ public final class ReplayCoordinator {
     }
   }
 
+  /** A host has no versions from the middle of its work, so a stretch cannot end there. */
+  private Optional<LaneAssignment> assignTheRest() {
+    if (kept.isEmpty() || batches.getFirst().batch().firstPosition() < reached.position()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+            LaneAssignment.longestOf(
+                kept.emptiedIn(batches), owners.workerCount(), environment, laneBudgetBytes))
+        .filter(assignment -> assignment.batchCount() == batches.size());
+  }
+
+  private void goOnWithoutKeptWork() {
+    kept = KeptBatches.NONE;
+    goOn();
+  }
+
   /** A lane runs only whole batches. */
   private Optional<LaneAssignment> assignLanes() {
     long first = batches.get(nextBatch).batch().firstPosition();
@@ -217,6 +245,9 @@ public final class ReplayCoordinator {
     replayedInLanes.clear();
     int laneCount = assignment.laneCount();
     for (int worker = owners.workerCount() - 1; worker >= 0; worker--) { // The largest goes first.
+      if (!kept.indexesOf(worker).isEmpty()) {
+        ports.send(worker, KeptVersions.order(reached.position(), stretch, kept.indexesOf(worker)));
+      }
       ports.send(worker, LaneInput.share(laneCount, stretch, assignment.lanes().get(worker)));
     }
   }
@@ -225,9 +256,11 @@ public final class ReplayCoordinator {
     listener.count(areComplete ? "stretches_replayed_side_by_side" : "stretches_replayed_again", 1);
     if (areComplete) {
       moveTo(stretchEnd, replayedInLanes);
-    } else {
+      listener.count("positions_kept", kept.positionCount());
+    } else if (kept.isEmpty()) {
       abandonedEnd = stretchEnd;
     }
+    kept = KeptBatches.NONE;
   }
 
   /** It never spans the positions that a restore has skipped. */

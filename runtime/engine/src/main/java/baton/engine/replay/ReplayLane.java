@@ -186,6 +186,12 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
         hold(copy.memoryBytes());
       }
       case ReplayMessages.AWAIT -> input.steps.get(in.readBelow(Integer.MAX_VALUE)).awaitedCount++;
+      case ReplayMessages.SUPPLY -> {
+        Step step = input.steps.get(in.readBelow(Integer.MAX_VALUE));
+        step.awaitedCount++;
+        step.arrived.add(new ReplaySlot(copy.type, copy.key, ValueSlot.readStored(in)));
+        hold(step.arrived.getLast().memoryBytes());
+      }
       case ReplayMessages.PASS -> {
         Step step = input.steps.get(in.readBelow(Integer.MAX_VALUE));
         step.passes.add(

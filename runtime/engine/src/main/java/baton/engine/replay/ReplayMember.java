@@ -2,6 +2,7 @@ package baton.engine.replay;
 
 import baton.engine.cluster.port.Log;
 import baton.engine.replay.ReplayLane.Mail;
+import baton.engine.run.KeptWork;
 import baton.engine.state.Placement;
 import baton.steps.bytes.ByteReader;
 import baton.steps.program.Program;
@@ -46,7 +47,7 @@ public final class ReplayMember {
   /** How many budgets an owner's plan may take. */
   private static final int BUDGETS_FOR_A_PLAN = 2;
 
-  private record Prepared(LaneInput input, List<byte[]> claims) {}
+  private record Prepared(LaneInput input, List<Mail> kept, List<byte[]> claims) {}
 
   /** What this worker knows of the stretch that is being replayed side by side. */
   private final class Stretch {
@@ -54,6 +55,10 @@ public final class ReplayMember {
         new VersionRouter(
             owner, program.entityTypes(), owners.workerCount(), BUDGETS_FOR_A_PLAN * budgetBytes);
     final List<ByteReader> results = new ArrayList<>();
+    List<ReplaySlot> lastKept = List.of();
+
+    /** Null unless some of its batches are this worker's kept work. */
+    KeptVersions handed;
 
     /** Null until its input has been read. */
     ReplayLane lane;
@@ -74,6 +79,9 @@ public final class ReplayMember {
   private final Ports ports;
   private Stretch stretch;
 
+  /** Null unless it has been offered. */
+  private KeptWork keptWork;
+
   public ReplayMember(
       Program program,
       Placement owners,
@@ -90,17 +98,29 @@ public final class ReplayMember {
     stretch = new Stretch();
   }
 
+  /** The coordinator may ask for it, once it has been offered. Null lets go of it. */
+  public void keep(KeptWork offered) {
+    keptWork = offered;
+  }
+
   public void receive(int from, byte[] message) {
     ByteReader in = new ByteReader(message);
     switch (in.readByte()) {
       case ReplayMessages.SHARE -> {
         stretch.coordinator = from;
-        ports.read(log -> prepare(message, log), this::begin);
+        KeptVersions handed = stretch.handed;
+        KeptWork work = keptWork;
+        ports.read(log -> prepare(message, log, handed, work), this::begin);
       }
+      case ReplayMessages.HAND_OVER -> stretch.handed = new KeptVersions(in);
+      case ReplayMessages.KEPT -> stretch.router.addKept(in);
       case ReplayMessages.CLAIMS -> {
         List<byte[]> plans = stretch.router.add(from, in);
-        for (int worker = 0; worker < plans.size(); worker++) {
+        if (!plans.isEmpty()) {
+          stretch.lastKept = stretch.router.lastKept();
           stretch.router = null;
+        }
+        for (int worker = 0; worker < plans.size(); worker++) {
           ports.send(worker, plans.get(worker));
         }
       }
@@ -122,16 +142,18 @@ public final class ReplayMember {
   }
 
   /** Runs in a job. */
-  private Prepared prepare(byte[] share, Log log) {
+  private Prepared prepare(byte[] share, Log log, KeptVersions handed, KeptWork work) {
     ByteReader in = new ByteReader(share);
     in.skip(1);
     LaneInput input = new LaneInput(in, log, program.entityTypes(), owners);
-    return new Prepared(input, input.claims());
+    return new Prepared(
+        input, handed == null ? List.of() : handed.mailFor(work, owners), input.claims());
   }
 
   private void begin(Prepared prepared) {
     stretch.lane =
         new ReplayLane(program, prepared.input, fingerprintKey, budgetBytes, ports.heapBytes());
+    prepared.kept.forEach(this::send);
     for (int worker = 0; worker < owners.workerCount(); worker++) {
       ports.send(worker, prepared.claims.get(worker));
     }
@@ -183,6 +205,7 @@ public final class ReplayMember {
   private void endIfDone() {
     if (stretch.endedCount == owners.workerCount() && !stretch.isRunning) {
       if (stretch.isComplete) {
+        stretch.lastKept.forEach(owner::write);
         stretch.results.forEach(owner::writeAll);
       }
       ports.answer(

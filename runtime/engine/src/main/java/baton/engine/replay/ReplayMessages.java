@@ -51,6 +51,12 @@ final class ReplayMessages {
   /** In place of {@link #APPLIED}, if a lane has given up. */
   static final int ABANDONED = 12;
 
+  /** To a worker, before its share: its {@link KeptBatches}. From cluster version 17. */
+  static final int HAND_OVER = 13;
+
+  /** From there to an owner, before its claims: versions, each with its batch and position. */
+  static final int KEPT = 14;
+
   /** A step of a plan: the owner's value. */
   static final int LOAD = 0;
 
@@ -65,6 +71,9 @@ final class ReplayMessages {
 
   /** The only step of a plan that does not fit its owner's memory. */
   static final int NO_ROOM = 4;
+
+  /** A step of a plan: the version for that batch, which a kept batch wrote. */
+  static final int SUPPLY = 5;
 
   /** In place of the number of an entity's class, for the record of a request ID. */
   static final int RECORD = -1;

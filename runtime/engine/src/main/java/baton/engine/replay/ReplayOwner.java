@@ -60,6 +60,10 @@ public final class ReplayOwner {
     }
   }
 
+  void write(ReplaySlot version) {
+    write(version.type.number(), version.key, version.storedOrNull());
+  }
+
   /** Returns the message that says so. */
   byte[] endSlice() {
     pending.flush();

@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 /**
  * An owner's plan for one stretch that is replayed side by side. Each lane says which of its
  * batches read and write each object. Every batch must then get the version of the last writer
- * before it, from this owner or from that writer's lane, and the last version must come home.
+ * before it, from this owner or from that writer's lane, and the last version must come home. A
+ * {@linkplain KeptBatches kept batch} has no lane, and its host sends its versions here.
  */
 final class VersionRouter {
   /**
@@ -23,8 +24,11 @@ final class VersionRouter {
    */
   private record Use(int batch, int worker, int ordinal, boolean writes) {}
 
+  private record Kept(int batch, long position, byte[] stored) {}
+
   private static final class Claimed extends ValueSlot {
-    final List<Use> uses = new ArrayList<>(1);
+    final List<Use> uses = new ArrayList<>(0);
+    final List<Kept> kept = new ArrayList<>(0);
 
     Claimed(EntityType type, String key) {
       super(type, key);
@@ -39,6 +43,9 @@ final class VersionRouter {
   /** The workers that have the version which the object in hand has reached. */
   private final BitSet upToDate = new BitSet();
 
+  /** The kept versions that are their objects' last. */
+  private final List<ReplaySlot> lastKept = new ArrayList<>();
+
   private long roomBytes;
   private int claimCount;
 
@@ -49,6 +56,23 @@ final class VersionRouter {
     this.roomBytes = roomBytes;
     plans = new ByteWriter[workerCount];
     Arrays.setAll(plans, _ -> ReplayMessages.begin(ReplayMessages.PLAN));
+  }
+
+  /** Takes some of a worker's kept versions, before its claims. */
+  void addKept(ByteReader in) {
+    while (in.hasMore() && roomBytes >= 0) {
+      int batch = in.readBelow(Integer.MAX_VALUE);
+      long position = in.readUnsigned();
+      Claimed object =
+          claimed.findOrAdd(types.get((int) in.readSigned()), in.readString(), Claimed::new);
+      object.kept.add(new Kept(batch, position, ValueSlot.readStored(in)));
+      roomBytes -= ValueSlot.memoryBytesOf(object.kept.getLast().stored);
+    }
+  }
+
+  /** Once it has planned, what the owner must store besides the lanes' results. */
+  List<ReplaySlot> lastKept() {
+    return lastKept;
   }
 
   /** Takes one worker's claims. After those of the last, it returns the plan for each. */
@@ -78,9 +102,21 @@ final class VersionRouter {
   private void route(Claimed object) {
     object.uses.sort(Comparator.comparingInt(Use::batch));
     upToDate.clear();
+    object.kept.sort(Comparator.comparingLong(Kept::position));
+    int keptCount = 0;
     Use writer = null;
     for (Use use : object.uses) {
-      if (!upToDate.get(use.worker) && writer == null) {
+      for (;
+          keptCount < object.kept.size() && object.kept.get(keptCount).batch < use.batch;
+          keptCount++) {
+        upToDate.clear();
+        writer = null;
+      }
+      if (!upToDate.get(use.worker) && writer == null && keptCount > 0) {
+        byte[] stored = object.kept.get(keptCount - 1).stored;
+        ValueSlot.writeStored(step(use, ReplayMessages.SUPPLY).writeUnsigned(use.batch), stored);
+        roomBytes -= stored.length;
+      } else if (!upToDate.get(use.worker) && writer == null) {
         ValueSlot.writeStored(step(use, ReplayMessages.LOAD), object.storedOrNull());
         roomBytes -= object.sizeBytes();
       } else if (!upToDate.get(use.worker)) {
@@ -96,8 +132,10 @@ final class VersionRouter {
       }
       upToDate.set(use.worker);
     }
-    if (writer != null) {
+    if (writer != null && keptCount == object.kept.size()) {
       var _ = step(writer, ReplayMessages.RETURN);
+    } else if (!object.kept.isEmpty()) {
+      lastKept.add(new ReplaySlot(object.type, object.key, object.kept.getLast().stored));
     }
   }
 

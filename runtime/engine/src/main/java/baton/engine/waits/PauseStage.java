@@ -10,7 +10,9 @@ public enum PauseStage {
   DETECTION,
   /** In its place for a planned change: the last snapshot of the old generation. */
   SNAPSHOT,
-  /** Finding a majority, and appending the claim. */
+  /** Finding a majority, and waiting for the last batches of the surviving hosts. */
+  DRAIN,
+  /** Appending the claim. */
   CLAIM,
   /** Reading the control log. */
   READ,

@@ -120,7 +120,7 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
             ReplayEnvironment.ANY,
             new Ports(0),
             this);
-    replay.start();
+    replay.start(Map.of());
     deliverAll();
     return hasEnded;
   }

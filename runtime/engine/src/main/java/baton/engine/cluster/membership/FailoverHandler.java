@@ -58,6 +58,12 @@ public final class FailoverHandler implements Links.Trouble {
   /** Each ping may need a new connection, so in a larger cluster a random sample stands for all. */
   private static final int MAX_CANVASSED = 128;
 
+  /** Lets the survivors' last batches commit before a claim, so that they need no replay. */
+  public interface Drain {
+    /** Returns for how long after the first call the claim should wait, as things stand. */
+    long patienceNanos(Set<Integer> failed);
+  }
+
   public interface Outcomes {
     void won(WonClaim wonClaim);
 
@@ -83,6 +89,7 @@ public final class FailoverHandler implements Links.Trouble {
   private final MembershipState membership;
   private final Roster roster;
   private final Supplier<Snapshot> latestSnapshot;
+  private final Drain drain;
   private final int self;
   private final Outcomes outcomes;
   private final Timeouts timeouts;
@@ -121,6 +128,10 @@ public final class FailoverHandler implements Links.Trouble {
   /** Null unless this worker could take its place. */
   private Winner winner;
 
+  /** By the monotonic clock. Only valid while it is draining. */
+  private long drainBeganNanos;
+
+  private boolean isDraining;
   private boolean claimed;
   private boolean hasClaimedAsMinority;
   private boolean claiming;
@@ -137,6 +148,7 @@ public final class FailoverHandler implements Links.Trouble {
       MembershipState membership,
       Roster roster,
       Supplier<Snapshot> latestSnapshot,
+      Drain drain,
       Outcomes outcomes) {
     this.ownMember = ownMember;
     this.settings = settings;
@@ -149,6 +161,7 @@ public final class FailoverHandler implements Links.Trouble {
     this.membership = membership;
     this.roster = roster;
     this.latestSnapshot = latestSnapshot;
+    this.drain = drain;
     this.outcomes = outcomes;
     self = roster.indexOf(ownMember);
     timeouts = Timeouts.of(settings, roster.size());
@@ -293,7 +306,7 @@ public final class FailoverHandler implements Links.Trouble {
     claimIfSupported();
   }
 
-  /** Call it on each pong too, so that a claim waits for no tick. */
+  /** Call it on each pong and commit too, so that a claim waits for no tick. */
   public void claimIfSupported() {
     if (canvassedAt == NEVER || claiming) {
       return;
@@ -306,7 +319,7 @@ public final class FailoverHandler implements Links.Trouble {
       delayMillis += timeouts.heartbeatMillis() + Settings.TICK_MILLIS;
     }
     if (margin >= 0 && !claimed && clock.now() - canvassedAt >= delayMillis) {
-      claim();
+      claimOnceDrained();
     } else if (margin >= 0 && winner != null && accused.contains(winner.worker())) {
       replaceWinner();
     } else if (margin < 0 && isLeaderProbeDue()) {
@@ -512,6 +525,18 @@ public final class FailoverHandler implements Links.Trouble {
               List.copyOf(accused),
               hasHeardSilence,
               List.copyOf(brokenLinks)));
+    }
+  }
+
+  private void claimOnceDrained() {
+    long patienceNanos = drain.patienceNanos(accusations.culprits(self));
+    if (!isDraining) {
+      isDraining = true;
+      drainBeganNanos = clock.monotonicNanos();
+    }
+    if (clock.monotonicNanos() - drainBeganNanos >= patienceNanos) {
+      telemetry.pause().ended(PauseStage.DRAIN);
+      claim();
     }
   }
 

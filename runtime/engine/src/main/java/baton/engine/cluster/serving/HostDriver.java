@@ -3,6 +3,7 @@ package baton.engine.cluster.serving;
 import baton.engine.cluster.port.Platform;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.HostKind;
+import baton.engine.run.KeptWork;
 import baton.engine.run.VisitFailure;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.SchedulerCounters;
@@ -14,6 +15,8 @@ import baton.engine.waits.StageTimes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * The worker's end of a {@link HostPipeline}. It gathers a host's envelopes, hands them over in
@@ -132,6 +135,11 @@ final class HostDriver implements HostPipeline.Listener {
 
   Contention.Report contention() {
     return pipeline.contention();
+  }
+
+  /** See {@link HostPipeline#handOver}. */
+  void handOver(Consumer<Optional<KeptWork>> done) {
+    pipeline.handOver(done);
   }
 
   void close() {

@@ -5,6 +5,7 @@ import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Platform;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.HostKind;
+import baton.engine.run.KeptWork;
 import baton.engine.run.VisitFailure;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.SchedulerCounters;
@@ -16,6 +17,8 @@ import baton.engine.scheduler.host.HostEncoder;
 import baton.engine.scheduler.wire.Envelope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Runs a {@link BatchHost} on a thread of its own, between its decoder and its encoders. While the
@@ -133,6 +136,30 @@ final class HostPipeline {
 
   void close() {
     isClosed = true;
+  }
+
+  /**
+   * Closes it, and calls back on the worker's thread with what the host has kept. An encoder may
+   * still be at work then, but only on a batch that is never reported, and so spoils all the rest.
+   */
+  void handOver(Consumer<Optional<KeptWork>> done) {
+    close();
+    platform.host(
+        kind,
+        () -> {
+          Optional<KeptWork> work = keptWork();
+          return () -> done.accept(work);
+        });
+  }
+
+  private Optional<KeptWork> keptWork() {
+    List<HostEncoder> encoders = new ArrayList<>(List.of(ownEncoder));
+    otherEncoders.forEach(each -> encoders.add(each.encoder));
+    try {
+      return hasFailed ? Optional.empty() : Optional.of(host.handOver(encoders));
+    } catch (VisitFailure _) {
+      return Optional.empty(); // A replay meets it again, if it comes of a committed request.
+    }
   }
 
   private BatchHost.Input decode(Delivery delivery) {

@@ -25,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -50,6 +51,7 @@ final class MemberActors implements HostDriver.Results {
   private final Queue<Envelope> shardInbox = new ArrayDeque<>();
   private final List<Envelope> urgent = new ArrayList<>();
   private final long lastEpochId;
+  private final boolean keepsWork;
 
   /** That of this generation, which the log has only from its first manifest on. */
   private final Timeline.Epoch epoch;
@@ -74,6 +76,7 @@ final class MemberActors implements HostDriver.Results {
     this.context = context;
     this.packets = packets;
     this.lastEpochId = lastEpochId;
+    keepsWork = actors.keepsWork();
     epoch = Timeline.Epoch.of(actors.first());
     this.cut = cut;
     this.failed = failed;
@@ -178,6 +181,17 @@ final class MemberActors implements HostDriver.Results {
 
   List<Contention.Report> contention() {
     return List.of(host.contention(), slowHost.contention());
+  }
+
+  /** It ends the host. */
+  HandedWork handOver() {
+    HandedWork work = new HandedWork();
+    if (keepsWork) {
+      host.handOver(work::complete);
+    } else {
+      work.complete(Optional.empty());
+    }
+    return work;
   }
 
   void close() {

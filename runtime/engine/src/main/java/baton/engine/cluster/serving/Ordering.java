@@ -32,6 +32,7 @@ import baton.engine.replay.InputReader;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.order.PositionSequencer;
 import baton.engine.scheduler.wire.Envelope;
+import baton.engine.scheduler.wire.Topology;
 import baton.steps.release.CompilerRelease;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,6 +41,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -71,6 +73,7 @@ public final class Ordering {
   private final ExpiryHorizon horizon;
   private final Periodic announcement;
   private final BatchDelays delays;
+  private final HostDrain hostDrain;
 
   /** By worker, as far as they have been heard. */
   private final SortedMap<Integer, SchedulerControl.MemoryBudget> budgets = new TreeMap<>();
@@ -95,7 +98,7 @@ public final class Ordering {
   /** Null until the replay has ended. */
   private PositionSequencer sequencer;
 
-  private int sequencerAddress;
+  private Topology topology;
 
   /** The state at the latest cut that has been reached, or where the replay has paused or ended. */
   private CutPoint reached;
@@ -158,6 +161,7 @@ public final class Ordering {
             first.timeMillis(),
             clock.realMillis());
     announcement = new Periodic(clock);
+    hostDrain = new HostDrain(context.channel().roster().size());
     delays =
         new BatchDelays(context.telemetry(), context.channel().roster(), clock.monotonicNanos());
     Snapshot snapshot = context.snapshot();
@@ -327,6 +331,17 @@ public final class Ordering {
   }
 
   /**
+   * Likewise, since those workers have failed. Returns how long after the first such call the
+   * failover had better wait, as things stand.
+   */
+  public long drainWithout(Set<Integer> failed) {
+    drain();
+    return context.channel().roster().version() >= ClusterVersion.V0_4_0
+        ? hostDrain.patienceNanos(failed)
+        : 0;
+  }
+
+  /**
    * Cuts a snapshot at a position of the scheduler's choice. Every member gets a {@link Ready.Cut}.
    * The callback comes once the requests before that position have run, which may be at once.
    */
@@ -334,6 +349,7 @@ public final class Ordering {
     needsCut = false;
     cutNumber = number;
     cutCount = placedCount;
+    hostDrain.cut();
     if (sequencer == null) {
       packets.sendTo(replayer, new SchedulerControl.ResumeReplay());
       callback.accept(reached);
@@ -415,13 +431,13 @@ public final class Ordering {
                 : 0);
     ActorContext actors = contextFrom.apply(serve);
     sequencer = new PositionSequencer(actors);
-    sequencerAddress = actors.topology().sequencer();
+    topology = actors.topology();
     packets.sendToAll(serve);
   }
 
   /** Only once it serves. */
   boolean isFor(Envelope envelope) {
-    return envelope.to() == sequencerAddress;
+    return envelope.to() == topology.sequencer();
   }
 
   void receive(Envelope envelope) {
@@ -521,6 +537,9 @@ public final class Ordering {
         manifests.reported(firstPosition, new long[0], List.of(), 0, 0, LoggedBatch.UNKNOWN_RUNNER);
       } else {
         delays.placed(firstPosition, clock.monotonicNanos());
+        if (!topology.isShard(range.sealer()) && !topology.isSlowHost(range.sealer())) {
+          hostDrain.placed(range.sealer() - topology.host(0), firstPosition, range.endPosition());
+        }
         placedCount += range.endPosition() - firstPosition;
         sizesOfOpenBatches.put(firstPosition, range.endPosition() - firstPosition);
         context.telemetry().count("batches_opened", 1);
@@ -532,6 +551,7 @@ public final class Ordering {
 
   private void committed(Manifest manifest) {
     delays.committed(manifest, clock.monotonicNanos());
+    hostDrain.committed(manifest);
     sequencer.committed(
         manifest.settledPosition(),
         manifest.batches().stream().mapToLong(Manifest.Listed::firstPosition).toArray());

@@ -5,14 +5,18 @@ import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.cluster.scheduling.SchedulerContext;
+import baton.engine.replay.KeptBatches;
 import baton.engine.replay.ReplayCoordinator;
 import baton.engine.replay.ReplayEnvironment;
 import baton.engine.replay.ReplayMember;
 import baton.engine.replay.ReplayOwner;
+import baton.engine.run.KeptWork;
 import baton.engine.state.Placement;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -39,6 +43,9 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
   /** Null unless this worker is coordinating. */
   private ReplayCoordinator coordinator;
 
+  /** Only the leader hears them, so a replay that another coordinates runs every batch. */
+  private final Map<Integer, KeptBatches.Offer> offers = new TreeMap<>();
+
   private boolean isOutgrown;
   private boolean isClosed;
 
@@ -51,6 +58,15 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
     member =
         new ReplayMember(
             program, owners, owner, context.snapshot().fingerprintKey(), budgetBytes, this);
+  }
+
+  /** See {@link ReplayMember#keep}. */
+  void keep(KeptWork offered) {
+    member.keep(offered);
+  }
+
+  void offered(int worker, SchedulerControl.WorkOffered offer) {
+    offers.put(worker, new KeptBatches.Offer(offer.seed(), offer.keptFrom(), offer.batches()));
   }
 
   void startAt(CutPoint at) {
@@ -89,7 +105,7 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
               this,
               this);
       batches.clear();
-      coordinator.start();
+      coordinator.start(offers);
     }
   }
 

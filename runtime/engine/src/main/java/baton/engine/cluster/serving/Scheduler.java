@@ -19,6 +19,7 @@ import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.wire.Message;
 import baton.engine.pending.PendingIndex;
 import baton.engine.replay.ReplayOwner;
+import baton.engine.run.KeptWork;
 import baton.engine.run.VisitFailure;
 import baton.engine.scheduler.Shard;
 import baton.engine.scheduler.common.ActorContext;
@@ -37,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * One member's part in giving requests their positions, running them and committing them. It takes
@@ -50,9 +52,15 @@ public final class Scheduler {
   /** How many times {@code maxUncutBytes} the changes in memory may grow to. */
   private static final int FULL_FACTOR = 4;
 
-  /** What one generation's scheduler has learnt, for the next. It can change only the speed. */
+  /** A host that is still in a long run by then offers nothing. */
+  private static final long HAND_OVER_NANOS = 100_000_000;
+
+  /**
+   * What one generation's scheduler has learnt and computed, for the next. It can change only the
+   * speed.
+   */
   public static final class Legacy {
-    public static final Legacy NONE = new Legacy(null, List.of(), null);
+    public static final Legacy NONE = new Legacy(null, List.of(), null, null);
 
     /** Null if there is none. */
     private final Shard.Inheritance inheritance;
@@ -63,7 +71,15 @@ public final class Scheduler {
     /** Null if there is none. */
     private final SettledCut lastCut;
 
-    private Legacy(Shard.Inheritance inheritance, List<ClusterMember> members, SettledCut lastCut) {
+    /** Null if there is none. */
+    private final HandedWork work;
+
+    private Legacy(
+        Shard.Inheritance inheritance,
+        List<ClusterMember> members,
+        SettledCut lastCut,
+        HandedWork work) {
+      this.work = work;
       this.lastCut = lastCut;
       this.inheritance = inheritance;
       this.members = members;
@@ -129,6 +145,11 @@ public final class Scheduler {
   /** Null unless this worker has offered that cut, and has not heard the leader's choice. */
   private Overlay offeredChanges;
 
+  /** Null unless this worker has offered it, and its replay has not begun. */
+  private KeptWork offeredWork;
+
+  private boolean awaitsWork;
+
   /** Null on every worker but the leader. */
   private Ordering ordering;
 
@@ -167,14 +188,21 @@ public final class Scheduler {
     lastCut = legacy.lastCut;
   }
 
-  /** For the next generation's. It is empty after a failure that a request may have caused. */
+  /**
+   * For the next generation's, just before {@link #close}. It is empty after a failure that a
+   * request may have caused.
+   */
   public Legacy legacy() {
     if (hasEnded) {
       return Legacy.NONE;
     }
     return actors == null
         ? inherited
-        : new Legacy(actors.shard().inheritance(), context.channel().roster().members(), lastCut);
+        : new Legacy(
+            actors.shard().inheritance(),
+            context.channel().roster().members(),
+            lastCut,
+            actors.handOver());
   }
 
   public Optional<SettledCut> lastCut() {
@@ -193,6 +221,33 @@ public final class Scheduler {
         new SchedulerControl.CutOffered(lastCut.at().position(), lastCut.at().digest()));
   }
 
+  /**
+   * Offers what this worker's last host has kept. If that takes a while, {@link #awaitsKeptWork}
+   * says so until it calls back.
+   */
+  public void offerKeptWork(Runnable done) {
+    if (inherited.work == null) {
+      return;
+    }
+    awaitsWork = true;
+    Consumer<Optional<KeptWork>> offer =
+        work -> {
+          if (awaitsWork && !hasEnded) {
+            awaitsWork = false;
+            work.filter(each -> !each.batches().isEmpty()).ifPresent(this::offer);
+            done.run();
+          }
+        };
+    inherited.work.await(offer);
+    if (awaitsWork) {
+      context.jobs().after(HAND_OVER_NANOS, () -> offer.accept(Optional.empty()));
+    }
+  }
+
+  public boolean awaitsKeptWork() {
+    return awaitsWork;
+  }
+
   /** Says that this worker has its partitions and that code. Packets may arrive earlier. */
   public void restored(Program loaded) {
     program = loaded;
@@ -207,6 +262,8 @@ public final class Scheduler {
             packets,
             program,
             new ReplayOwner(program.entityTypes(), overlay, pending, this::isFullOfChanges));
+    replay.keep(offeredWork);
+    offeredWork = null;
     if (offeredChanges == null) {
       replay.startAt(CutPoint.of(context.snapshot()));
     }
@@ -427,6 +484,7 @@ public final class Scheduler {
       case SchedulerControl.MemoryBudget budget -> ordering.heard(from, budget);
       case SchedulerControl.CutSettled settled -> lastCut = settled.in(context.channel().roster());
       case SchedulerControl.CutOffered offer -> ordering.offered(from, offer);
+      case SchedulerControl.WorkOffered offer -> replay.offered(from, offer);
       case SchedulerControl.CutChosen(boolean isTaken) -> startReplay(isTaken);
       case SchedulerControl.ReplayBatches some -> replay.add(some);
       case SchedulerControl.Replayed replayed -> ordering.replayed(replayed);
@@ -439,6 +497,13 @@ public final class Scheduler {
     }
   }
 
+  private void offer(KeptWork work) {
+    offeredWork = work;
+    packets.sendTo(
+        BroadcastTree.LEADER,
+        new SchedulerControl.WorkOffered(work.seed(), work.keptFrom(), work.batches()));
+  }
+
   private void startReplay(boolean isAtLastCut) {
     if (isAtLastCut) {
       overlay.takeOver(offeredChanges);
@@ -449,6 +514,7 @@ public final class Scheduler {
 
   private void serve(SchedulerControl.Serve serve) {
     served = serve;
+    replay.keep(null);
     int version = context.channel().roster().version();
     ActorContext own =
         contextFrom(serve)

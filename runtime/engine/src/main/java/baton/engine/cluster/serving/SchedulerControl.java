@@ -9,6 +9,7 @@ import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.cluster.scheduling.SettledCut;
+import baton.engine.run.KeptWork;
 import baton.engine.scheduler.common.BatchReport;
 import baton.steps.bytes.Tag;
 import java.util.List;
@@ -170,4 +171,9 @@ public sealed interface SchedulerControl {
   /** The answer to that, before anything of the replay. */
   @Tag(value = 13, since = ClusterVersion.V0_4_0)
   record CutChosen(@Tag(1) boolean isTaken) implements SchedulerControl {}
+
+  /** Before its {@link MemoryBudget}: the sender's host has left that {@link KeptWork}. */
+  @Tag(value = 14, since = ClusterVersion.V0_4_0)
+  record WorkOffered(@Tag(1) long seed, @Tag(2) long keptFrom, @Tag(3) List<Long> batches)
+      implements SchedulerControl {}
 }

@@ -118,6 +118,11 @@ public record ActorContext(
         names);
   }
 
+  /** Whether hosts keep their work for a failover. That came with the same cluster version. */
+  public boolean keepsWork() {
+    return forwardsLuggage && topology.shardCount() > 1;
+  }
+
   public boolean isSuspect(EntityType type) {
     return !suspectTypes.isEmpty() && suspectTypes.contains(type.name());
   }

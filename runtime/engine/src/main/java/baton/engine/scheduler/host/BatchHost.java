@@ -1,11 +1,13 @@
 package baton.engine.scheduler.host;
 
 import baton.engine.run.CrashMarker;
+import baton.engine.run.KeptWork;
 import baton.engine.run.VisitFailure;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.SchedulerCounters;
 import baton.engine.scheduler.wire.ActorMessage;
 import baton.engine.scheduler.wire.Envelope;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -115,6 +117,17 @@ public final class BatchHost {
     parts.nowNanos = nowNanos;
     var _ = sealer.sealQueued();
     return parts.outbox.takeSeals();
+  }
+
+  /**
+   * Adds the residents' last versions to its work, and returns that. It cannot be used afterwards.
+   * It may throw a {@link VisitFailure}.
+   */
+  public KeptWork handOver(Collection<HostEncoder> encoders) {
+    for (int i = 0; i < parts.residents.count(); i++) {
+      var _ = parts.work.takeUnsaved(parts.residents.get(i));
+    }
+    return parts.work.with(encoders.stream().map(encoder -> encoder.work).toList());
   }
 
   /** While not allowed, requests that could fill the heap are handed back to their clients. */

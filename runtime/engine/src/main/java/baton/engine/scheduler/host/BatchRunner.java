@@ -188,9 +188,11 @@ final class BatchRunner {
           "one snapshot is under way at a time");
       epoch = turn.epoch();
       unsaved.endEpoch();
+      parts.work.endEpoch();
       return;
     }
     require(isSlow || batch.epoch == epoch, "a cut follows the batches before it");
+    parts.work.beginning(batch);
     if (batch.isAlone) {
       Parcel parcel = batch.member;
       parcel.leaseEndNanos =

@@ -26,7 +26,7 @@ public final class HostEncoder {
 
   private final KeyTypes types;
   private final ActorOutbox outbox;
-  private final StepExecutor executor;
+  final WorkLog work;
   private final EncoderPrefetcher prefetcher = new EncoderPrefetcher();
   private final ByteWriter inputBuffer = new ByteWriter();
   private final ByteWriter scratch = new ByteWriter();
@@ -34,7 +34,7 @@ public final class HostEncoder {
   public HostEncoder(ActorContext context, int host) {
     types = context.types();
     outbox = new ActorOutbox(context.topology(), host);
-    executor = new StepExecutor(context.program(), host);
+    work = new WorkLog(context, host, new StepExecutor(context.program(), host));
   }
 
   public Output encode(BatchHost.Output output) {
@@ -94,8 +94,7 @@ public final class HostEncoder {
       slot.load(RequestRules.recordOf(call, parcel.join.fingerprint(), parcel.reply, scratch));
     }
     outbox.sendToOwner(
-        slot.key,
-        new ActorMessage.Returned(slot.handle, false, slot.used, slot.takeUnsaved(executor)));
+        slot.key, new ActorMessage.Returned(slot.handle, false, slot.used, work.takeUnsaved(slot)));
     if (slot.residence != null) {
       slot.unload(); // It may stay some resident's successor, where nothing counts it.
     }

@@ -20,6 +20,7 @@ final class HostParts {
   final Undecided undecided = new Undecided();
   final RunQueue ready = new RunQueue();
   final ReplyRoom replies;
+  final WorkLog work;
   final Residents residents;
   final HostPrefetcher prefetcher;
   final Fetcher fetcher;
@@ -46,10 +47,11 @@ final class HostParts {
     outbox = new ActorOutbox(context.topology(), self);
     StepExecutor executor = new StepExecutor(context.program(), self);
     executor.noteVisitsIn(marker);
-    residents = new Residents(executor, outbox, counters, undecided::add);
+    work = new WorkLog(context, self, executor);
+    residents = new Residents(executor, work, outbox, counters, undecided::add);
     prefetcher = residents.newPrefetcher();
     fetcher = new Fetcher(context, residents, outbox, counters);
-    unsaved = new UnsavedWrites(executor, outbox, counters, tuning.saveStepBytes());
+    unsaved = new UnsavedWrites(work, outbox, counters, tuning.saveStepBytes());
     policy = new ResidentPolicy(context, residents, fetcher, unsaved, outbox, counters);
     eviction = new Eviction(context.roomBytes(), residents, unsaved, fetcher);
     run = new HostRun(context, isSlow, executor, residents, policy, unsaved, counters);
@@ -57,7 +59,7 @@ final class HostParts {
     convoys = new Convoys(tuning, lookAhead::explore, counters);
     ranks = new Ranks(context, self);
     chases = new Chases(context, self, marker, executor, residents, policy, counters);
-    remoteReads = new RemoteReads(context, executor, residents, outbox, counters);
+    remoteReads = new RemoteReads(context, executor, work, residents, outbox, counters);
     serialFetches = new SerialFetches(context, outbox, counters);
     DryRun dryRun =
         new DryRun(context, self, marker, executor, residents, run.placeholders(), counters);

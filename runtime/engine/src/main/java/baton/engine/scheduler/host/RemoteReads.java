@@ -53,6 +53,7 @@ final class RemoteReads {
 
   private final ActorContext context;
   private final StepExecutor executor;
+  private final WorkLog work;
   private final Residents residents;
   private final ActorOutbox outbox;
   private final SchedulerCounters counters;
@@ -63,11 +64,13 @@ final class RemoteReads {
   RemoteReads(
       ActorContext context,
       StepExecutor executor,
+      WorkLog work,
       Residents residents,
       ActorOutbox outbox,
       SchedulerCounters counters) {
     this.context = context;
     this.executor = executor;
+    this.work = work;
     this.residents = residents;
     this.outbox = outbox;
     this.counters = counters;
@@ -135,9 +138,9 @@ final class RemoteReads {
       if (residents.find(need.type(), need.key()) instanceof HostedSlot slot) {
         counters.increment(SchedulerCounter.REMOTE_READS);
         slot.stamp(show.position());
-        values.add(
-            new Loan(
-                slot.type, slot.key, Loan.PEEKED, slot.written, slot.used, executor.encode(slot)));
+        byte[] stored = executor.encode(slot);
+        work.shown(slot, stored);
+        values.add(new Loan(slot.type, slot.key, Loan.PEEKED, slot.written, slot.used, stored));
       }
     }
     outbox.send(show.reader(), new ActorMessage.Shown(show.number(), values));

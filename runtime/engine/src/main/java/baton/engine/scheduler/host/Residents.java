@@ -23,6 +23,7 @@ import java.util.function.Consumer;
  */
 final class Residents {
   private final StepExecutor executor;
+  private final WorkLog work;
   private final ActorOutbox outbox;
   private final SchedulerCounters counters;
   private final Consumer<Parcel> woken;
@@ -38,10 +39,12 @@ final class Residents {
   /** {@code woken} is told of each waiting request that must be looked at again. */
   Residents(
       StepExecutor executor,
+      WorkLog work,
       ActorOutbox outbox,
       SchedulerCounters counters,
       Consumer<Parcel> woken) {
     this.executor = executor;
+    this.work = work;
     this.outbox = outbox;
     this.counters = counters;
     this.woken = woken;
@@ -231,7 +234,7 @@ final class Residents {
     boolean isCopy = slot.access == HostedSlot.Access.COPY;
     outbox.sendToOwner(
         slot.key,
-        new ActorMessage.Returned(slot.handle, isCopy, slot.used, slot.takeUnsaved(executor)));
+        new ActorMessage.Returned(slot.handle, isCopy, slot.used, work.takeUnsaved(slot)));
     for (ObjectPin pin : slot.residence.pins) {
       pin.parcel.missingCount += pin.isServed() ? 1 : 0;
       wake(pin.parcel);

@@ -2,7 +2,6 @@ package baton.engine.scheduler.host;
 
 import static baton.engine.scheduler.common.Invariants.require;
 
-import baton.engine.run.StepExecutor;
 import baton.engine.scheduler.common.SchedulerCounter;
 import baton.engine.scheduler.common.SchedulerCounters;
 import baton.engine.scheduler.wire.ActorMessage;
@@ -19,7 +18,7 @@ import java.util.List;
  */
 final class UnsavedWrites {
 
-  private final StepExecutor executor;
+  private final WorkLog work;
   private final ActorOutbox outbox;
   private final SchedulerCounters counters;
   private final long stepBytes;
@@ -29,9 +28,8 @@ final class UnsavedWrites {
   private ArrayDeque<HostedSlot> ofTheLastEpoch = new ArrayDeque<>();
   private final List<HostedSlot> urgent = new ArrayList<>();
 
-  UnsavedWrites(
-      StepExecutor executor, ActorOutbox outbox, SchedulerCounters counters, long stepBytes) {
-    this.executor = executor;
+  UnsavedWrites(WorkLog work, ActorOutbox outbox, SchedulerCounters counters, long stepBytes) {
+    this.work = work;
     this.outbox = outbox;
     this.counters = counters;
     this.stepBytes = stepBytes;
@@ -88,7 +86,7 @@ final class UnsavedWrites {
   }
 
   void save(HostedSlot slot) {
-    if (slot.takeUnsaved(executor) instanceof WrittenVersion version) {
+    if (work.takeUnsaved(slot) instanceof WrittenVersion version) {
       counters.increment(SchedulerCounter.SAVES);
       outbox.sendToOwner(slot.key, new ActorMessage.Saved(slot.handle, version));
     }

@@ -25,8 +25,14 @@ import java.util.List;
  * still. So nothing that it fetches can have a later stamp, which is what makes every request end.
  */
 public final class PositionSequencer {
-  /** Positions that have been given out. No report will come for void ones. */
-  public record Range(Batch batch, long endPosition, boolean isVoid) {}
+  /**
+   * Positions that have been given to the actor of that address. No report will come for void ones.
+   */
+  public record Range(Batch batch, long endPosition, int sealer) {
+    public boolean isVoid() {
+      return sealer == NOBODY;
+    }
+  }
 
   /** The caller must note the ranges before it sends the envelopes. */
   public record Output(List<Range> ranges, List<Envelope> envelopes) {}
@@ -34,6 +40,7 @@ public final class PositionSequencer {
   private record Sealed(int from, ActorMessage.Seal seal) {}
 
   private static final long NONE = -1;
+  private static final int NOBODY = -1;
   private static final int MANIFESTS_FOR_A_COUNT = 16;
   private static final long MAX_EARNED_LEAD = 1 << 16;
 
@@ -186,7 +193,7 @@ public final class PositionSequencer {
   /** A request that is sent after the reserved one is answered must come after it. */
   private void passReservation() {
     if (next.firstPosition() < reservedPosition) {
-      ranges.add(new Range(next, reservedPosition, true));
+      ranges.add(new Range(next, reservedPosition, NOBODY));
     }
     moveTo(Math.max(next.firstPosition(), reservedPosition + 1));
   }
@@ -195,7 +202,7 @@ public final class PositionSequencer {
     sealers.set(sealed.from);
     slowBatchCount += context.topology().isSlowHost(sealed.from) ? 1 : 0;
     Batch batch = next.movedTo(position, next.timeMillis(), next.idRules());
-    ranges.add(new Range(batch, position + sealed.seal.count(), false));
+    ranges.add(new Range(batch, position + sealed.seal.count(), sealed.from));
     orderedCount += sealed.seal.count();
     outbox.send(
         sealed.from,
