@@ -6,10 +6,12 @@ import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.pending.PendingIndex;
+import baton.engine.replay.KeptBatches;
 import baton.engine.replay.ReplayCoordinator;
 import baton.engine.replay.ReplayEnvironment;
 import baton.engine.replay.ReplayMember;
 import baton.engine.replay.ReplayOwner;
+import baton.engine.run.KeptWork;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
 import baton.engine.state.Partitioner;
@@ -18,6 +20,7 @@ import baton.engine.state.StateKey;
 import baton.steps.program.Program;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -43,6 +46,7 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
   private ReplayCoordinator replay;
   private BooleanSupplier crashes;
 
+  private List<KeptWork> offered = List.of();
   private boolean hasEnded;
   private long heapBytes = Long.MAX_VALUE;
 
@@ -62,6 +66,11 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
 
   public void limitHeapsTo(long bytes) {
     heapBytes = bytes;
+  }
+
+  /** In the next run, each is offered by the worker of its index. */
+  public void offer(List<KeptWork> works) {
+    offered = works;
   }
 
   /** What the map holds. */
@@ -120,7 +129,14 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
             ReplayEnvironment.ANY,
             new Ports(0),
             this);
-    replay.start(Map.of());
+    Map<Integer, KeptBatches.Offer> offers = new HashMap<>();
+    for (int worker = 0; worker < offered.size(); worker++) {
+      KeptWork work = offered.get(worker);
+      members.get(worker).keep(work);
+      offers.put(worker, new KeptBatches.Offer(work.seed(), work.keptFrom(), work.batches()));
+    }
+    offered = List.of();
+    replay.start(offers);
     deliverAll();
     return hasEnded;
   }

@@ -8,6 +8,7 @@ import baton.engine.cluster.commit.CommitQueue;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
+import baton.engine.run.KeptWork;
 import baton.engine.scheduler.Shard;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.BatchReport;
@@ -38,6 +39,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * One generation of the async scheduler. Every shard, host, decoder and encoder takes its turns at
@@ -137,6 +139,7 @@ public final class SchedulerCluster {
   private final List<Shard> shards = new ArrayList<>();
   private final List<Overlay> overlays = new ArrayList<>();
   private final List<BatchHost> hosts = new ArrayList<>();
+  private final List<HostEncoder> encoders = new ArrayList<>();
   private final List<Consumer<Envelope>> mailboxes = new ArrayList<>();
   private final List<Turns> turns = new ArrayList<>();
   private final long[] sentBytes;
@@ -290,6 +293,13 @@ public final class SchedulerCluster {
   public void end(boolean isCrash) {
     links.close();
     shards.forEach(Shard::discard);
+    if (isCrash && context.keepsWork()) {
+      List<KeptWork> works =
+          IntStream.range(0, topology.hostCount())
+              .mapToObj(index -> hosts.get(index).handOver(List.of(encoders.get(index))))
+              .toList();
+      history.auditRecoveryWith(new RepairAudit(loop, setup.first.seedHigh(), works));
+    }
     totals()
         .forEach(
             (name, total) -> {
@@ -387,6 +397,7 @@ public final class SchedulerCluster {
     HostEncoder encoder = new HostEncoder(context, address);
     int helper = topology.sequencer() + 1;
     hosts.add(host);
+    encoders.add(encoder);
     mailboxes.add(
         envelope -> {
           BatchHost.Input input = decoder.decode(envelope);

@@ -37,6 +37,10 @@ public final class SchedulerHistory {
 
   private final ReportedSources sources = new ReportedSources();
   private Map<StateKey, byte[]> snapshot = new HashMap<>();
+
+  /** Null unless the last generation has crashed, and has not been recovered. */
+  private RepairAudit repair;
+
   private boolean isChecked = true;
   private boolean hasDeployed;
   private long snapshotPosition;
@@ -145,6 +149,19 @@ public final class SchedulerHistory {
     if (!isChecked) {
       return;
     }
+    requireAsReplayed("the snapshot at " + position, before, replayed, since);
+  }
+
+  /** The next recovery is made that way too. */
+  void auditRecoveryWith(RepairAudit audit) {
+    repair = audit;
+  }
+
+  private void requireAsReplayed(
+      String what,
+      Map<StateKey, byte[]> before,
+      Map<StateKey, byte[]> replayed,
+      Collection<SchedulerSimulator.Logged> since) {
     // The pages of an index depend on the order of changes, so it is judged by what it lists.
     Stream.concat(replayed.keySet().stream(), snapshot.keySet().stream())
         .filter(key -> !key.isIndex() && !Arrays.equals(replayed.get(key), snapshot.get(key)))
@@ -152,8 +169,7 @@ public final class SchedulerHistory {
         .findAny()
         .ifPresent(
             key -> {
-              throw new AssertionError(
-                  "the snapshot at " + position + " differs from a replay in " + key);
+              throw new AssertionError(what + " differs from a replay in " + key);
             });
   }
 
@@ -208,7 +224,15 @@ public final class SchedulerHistory {
     }
     inputs.clear();
     sources.forgetFrom(settledPosition);
-    snapshot = replayTo(settledPosition);
+    Map<StateKey, byte[]> replayed = replayTo(settledPosition);
+    if (repair != null) {
+      Map<StateKey, byte[]> earlier = snapshot;
+      var since = batches.subMap(snapshotPosition, settledPosition).values();
+      snapshot = repair.recover(program, earlier, snapshotPosition, since);
+      requireAsReplayed("the repair up to " + settledPosition, earlier, replayed, since);
+      repair = null;
+    }
+    snapshot = replayed;
     snapshotPosition = settledPosition;
     return next;
   }
