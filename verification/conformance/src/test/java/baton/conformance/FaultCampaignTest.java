@@ -138,6 +138,7 @@ class FaultCampaignTest {
             .run(Seeds.first(Boolean.getBoolean("baton.long") ? 400 : 100));
     assertThat(report.failures()).isEmpty();
     assertThat(report.totals()).containsKeys("replays_from_a_cut", "recoveries_checked");
+    assertThat(report.totals().get("positions_kept")).isPositive();
   }
 
   @Test

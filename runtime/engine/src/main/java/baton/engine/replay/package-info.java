@@ -11,6 +11,11 @@
  * from lane to lane ({@code VersionRouter}), so a batch waits only for those that wrote what it
  * reads.
  *
+ * <p>A host that has survived need not run its batches again. It has <em>kept its work</em>: every
+ * version that it let out, and its residents' last ones. If all its batches are committed ({@code
+ * KeptBatches}), it sends those versions to the owners, whose plans then take them in place of a
+ * lane's. If that first try is given up, the replay begins again with every batch.
+ *
  * <p>A crowded lane keeps some objects only as stored. If even that does not fit, nothing of that
  * stretch is kept, and one worker runs it in order, in <em>slices</em> of as many calls as fit its
  * memory. So it does with a log that names no runners, as those of 0.2 do. If the owners fill up

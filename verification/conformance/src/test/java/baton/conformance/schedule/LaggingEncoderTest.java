@@ -8,6 +8,7 @@ import baton.engine.batch.IdRules;
 import baton.engine.batch.Submission;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.ValueSlot;
+import baton.engine.run.VersionLog;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.RequestRules;
 import baton.engine.scheduler.common.SchedulerTuning;
@@ -38,7 +39,7 @@ class LaggingEncoderTest {
 
   private static final int LAST_HANDLE = 2;
 
-  private final Topology topology = new Topology(Placement.even(1), 1, 1);
+  private final Topology topology = new Topology(Placement.even(2), 1, 1);
   private final ActorContext context =
       new ActorContext(
           FORMS.program(),
@@ -72,6 +73,24 @@ class LaggingEncoderTest {
 
     assertThat(encodeAll().flatMap(LaggingEncoderTest::newsOfLastLoan))
         .containsExactly("written at 3", "returned");
+  }
+
+  /** A batch of another host has read it, and may have to run again. */
+  @Test
+  void aVersionThatWasOnlyShownIsPartOfTheKeptWork() {
+    join(10, tally("first"), KEY);
+    grantAbsent(KEY, 0, /* isBusy= */ true);
+    deliver(new ActorMessage.Placed(0, 0, 0, IdRules.NONE, 0));
+    deliver(new ActorMessage.Show(topology.slowHost(0), 0, 1, List.of(new Need(dial, KEY, false))));
+    join(20, tally("second"), KEY);
+    deliver(new ActorMessage.Placed(1, 2, 0, IdRules.NONE, 0));
+
+    List<String> kept = new ArrayList<>();
+    for (VersionLog log : host.handOver(List.of()).logs()) {
+      log.forEachFrom(0, (_, key, position, _) -> kept.add(key + " at " + position));
+    }
+
+    assertThat(kept).containsExactly(KEY + " at 0", KEY + " at 2");
   }
 
   private static Stream<String> newsOfLastLoan(ActorMessage message) {
