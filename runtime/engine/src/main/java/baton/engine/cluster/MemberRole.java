@@ -123,8 +123,7 @@ final class MemberRole {
             jobs,
             channel,
             services.localStore(),
-            reports,
-            snapshot.clusterId());
+            reports);
   }
 
   QuarantineView quarantine() {

@@ -239,7 +239,7 @@ public final class BackupRestorer {
       return;
     }
     long number = point.route().baseNumber();
-    files = new BaseFiles(log, place, clusterId, number, number);
+    files = BaseFiles.of(log, place, number, emptySnapshot());
     folder.read(point.base().get().file(), item -> add(((BackupRecord.Changes) item).chunk()));
     SnapshotIndex index = new SnapshotIndex(number, emptySnapshot(), takeParts());
     base =
@@ -256,7 +256,7 @@ public final class BackupRestorer {
       return;
     }
     long number = route.mergedNumber();
-    files = new BaseFiles(log, place, clusterId, base.number(), number);
+    files = BaseFiles.of(log, place, base.number(), emptySnapshot());
     route.readMerged(folder, this::add);
     SnapshotIndex index =
         new SnapshotIndex(

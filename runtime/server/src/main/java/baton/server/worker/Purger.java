@@ -9,8 +9,8 @@ import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
-import baton.engine.cluster.storage.BaseFiles;
 import baton.engine.cluster.storage.BasePlace;
+import baton.engine.cluster.storage.BucketNames;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.disk.HashDisk;
@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
@@ -204,7 +205,7 @@ final class Purger {
             });
     List<Integer> unpurged = outlasting(this::emptySpools);
     log.eraseTrimmed();
-    String aboutBucket = outlasting(() -> purgeBucket(snapshot));
+    String aboutBucket = outlasting(this::purgeBucket);
     return report(start.horizonMillis(), otherTopics)
         + aboutBucket
         + aboutSetAsideFiles()
@@ -227,15 +228,17 @@ final class Purger {
   }
 
   /** The leader deletes those files too, but nobody knows when. */
-  private String purgeBucket(Snapshot snapshot) {
+  private String purgeBucket() {
     if (!(log.bucket().orElse(null) instanceof Bucket bucket)) {
       return "";
     }
+    Set<String> names = bucket.sizes("").keySet();
+    LogHead head = reader.head();
     // The log could else still drop that snapshot, and need the files again.
     log.secureEnd(Streams.CONTROL, new ControlRecord.LeaderProbe().toBytes());
-    var _ = BaseFiles.deleteUnneeded(bucket, snapshot);
-    String ours = BaseFiles.prefixOf(snapshot.clusterId());
-    return bucket.sizes("").keySet().stream().allMatch(file -> file.startsWith(ours))
+    BucketNames.unneeded(names, head.snapshot(), head.timeline()).forEach(bucket::delete);
+    String ours = BucketNames.prefixOf(head.snapshot().clusterId());
+    return names.stream().allMatch(file -> file.startsWith(ours))
         ? ""
         : "The bucket's files whose names do not begin with %s are not this cluster's, and are not purged. A restore leaves those of the cluster before it.\n"
             .formatted(ours);

@@ -12,6 +12,7 @@ import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.StreamOffsets;
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Bucket;
@@ -24,6 +25,7 @@ import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.BaseFiles;
 import baton.engine.cluster.storage.BasePlace;
 import baton.engine.cluster.storage.BaseReader;
+import baton.engine.cluster.storage.BucketNames;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.LayerReader;
 import baton.engine.cluster.storage.SnapshotIndex;
@@ -166,7 +168,7 @@ public final class LayeredHistory {
   }
 
   private BaseFiles filesOf(long baseNumber) {
-    return new BaseFiles(log, place, latest.clusterId(), baseNumber, latest.number());
+    return BaseFiles.of(log, place, baseNumber, latest);
   }
 
   private void cut(Snapshot.Base base, Snapshot.Base spare) {
@@ -213,7 +215,10 @@ public final class LayeredHistory {
         log.trim(stream, spare.firstNeededOffset(stream));
       }
     }
-    log.bucket().ifPresent(bucket -> BaseFiles.deleteUnneeded(bucket, latest));
+    if (log.bucket().orElse(null) instanceof Bucket bucket) {
+      BucketNames.unneeded(bucket.sizes("").keySet(), latest, Timeline.EMPTY)
+          .forEach(bucket::delete);
+    }
   }
 
   private List<Chunk> chunksOf(Map<StateKey, Integer> values) {

@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Timeline;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
-import baton.engine.cluster.storage.BaseFiles;
+import baton.engine.cluster.storage.BucketNames;
 import baton.engine.cluster.storage.Chunk;
+import baton.engine.cluster.storage.SnapshotIndex;
+import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.cluster.storage.StateIndexes;
 import baton.engine.state.StateKey;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogPast;
@@ -101,7 +107,7 @@ class LayeredStateTest {
 
     history.base().deltas(1).layer();
 
-    String restoredPrefix = BaseFiles.prefixOf(readerOf(restored).head().snapshot().clusterId());
+    String restoredPrefix = BucketNames.prefixOf(readerOf(restored).head().snapshot().clusterId());
     assertThat(bucket.sizes(restoredPrefix)).isNotEmpty();
     assertThat(stateIn(restored)).isEqualTo(state);
   }
@@ -149,6 +155,41 @@ class LayeredStateTest {
 
     assertThat(last.snapshot()).isEqualTo(history.latest()).isNotEqualTo(first.snapshot());
     assertThat(state).isEqualTo(history.stateAt(last.snapshot().number()));
+  }
+
+  /**
+   * Every later version must read these files. If this fails, fix the code and leave them alone.
+   * They are the bucket, the base and a backup of this very history.
+   */
+  @Test
+  void theFilesOfClusterVersion17StayReadable() throws IOException {
+    Path kept = Path.of("src/test/resources/formats/layers");
+    history.deltas(3).base().deltas(3).layer().deltas(3).layer();
+    Snapshot.Base base = history.latest().base();
+
+    Log log =
+        new LayeredHistory.MemoryLog(
+            Optional.of(new StoreBucket(new FolderStore(kept.resolve("bucket")))));
+    Snapshot.Base keptBase =
+        ProtoCodec.of(Snapshot.Base.class).decode(Files.readAllBytes(kept.resolve("base")));
+    Map<StateKey, Integer> state = new HashMap<>();
+    for (SnapshotIndex index : StateIndexes.ofBase(log, keptBase)) {
+      for (SnapshotPart part : index.parts()) {
+        LayeredHistory.apply(Chunk.decode(Blobs.read(log, part.blobRef())), state);
+      }
+    }
+    assertThat(state).isEqualTo(history.stateAt(base.lastNumber()));
+    Set<String> names = log.bucket().orElseThrow().sizes("").keySet();
+    assertThat(BucketNames.unneeded(names, history.latest(), Timeline.EMPTY)).isEmpty();
+
+    Log restored = new LayeredHistory.MemoryLog(Optional.empty());
+    var _ =
+        new BackupRestorer(new FolderStore(kept.resolve("backup")), OptionalLong.empty())
+            .fill(restored);
+    assertThat(stateIn(restored)).isEqualTo(history.stateAt(history.latest().number()));
+    history.base().deltas(1).layer();
+    assertThat(BucketNames.unneeded(names, history.latest(), Timeline.EMPTY))
+        .containsExactlyInAnyOrderElementsOf(names);
   }
 
   private void assertRefusedFor(String name) {

@@ -24,6 +24,7 @@ final class KeptFlags {
   static final String HAD_NO_TOKEN = "--had-no-token";
   static final String LOG = "--log";
   static final String TOPIC = "--topic";
+  static final String BUCKET = "--bucket";
   static final String EFFECT = "--effect";
   static final String UP = "up ";
   static final Set<String> PEER_FLAGS = Set.of("--peer-cert", "--peer-key", "--peer-ca");
@@ -72,7 +73,7 @@ final class KeptFlags {
           "--zone",
           "--effect-timeout",
           "--otlp-url",
-          "--bucket",
+          BUCKET,
           "--bucket-endpoint",
           "--bucket-region",
           "--drain-seconds");

@@ -235,6 +235,9 @@ final class KeptSettings {
     if (isOtherHistory || folder.wasLastStartedElsewhere()) {
       requireEffectsAgain(given.keySet());
     }
+    if (folder.wasLastStartedElsewhere() && !given.containsKey(KeptFlags.BUCKET)) {
+      requireNoBucketAmong(values.keySet());
+    }
     for (String flag : VARIABLES.keySet()) {
       // As in a worker, a file of the operator's counts for more than a variable.
       if (!given.containsKey(flag) && (!values.containsKey(flag) || isOwnSecret(flag))) {
@@ -285,11 +288,21 @@ final class KeptSettings {
         keys.addAll(keptAmong(node.arguments(), _ -> {}).keySet());
       }
     }
+    requireNoBucketAmong(keys);
     if (keys.stream().anyMatch(KeptSettings::isDestination)) {
       throw new UsageException(
           ("This is a copy of a cluster that sent effects. Start it once with"
                   + " `baton cluster up APP --dir %s`, which asks for each --effect again.")
               .formatted(folder.path()));
+    }
+  }
+
+  /** A copy would delete old bases that its original still needs. */
+  private static void requireNoBucketAmong(Set<String> keysOfACopy) {
+    if (keysOfACopy.contains(KeptFlags.BUCKET)) {
+      throw new UsageException(
+          "This is a copy of a cluster that has a bucket. Give `baton cluster up` a --bucket with a"
+              + " copy of its files, or the same one if the original will never run again.");
     }
   }
 

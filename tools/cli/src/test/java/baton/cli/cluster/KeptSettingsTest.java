@@ -101,6 +101,22 @@ class KeptSettingsTest {
   }
 
   @Test
+  void aCopyUsesNoBucketUnlessItIsToldAgain() throws IOException {
+    up(null, Map.of(), "--bucket=s3://state/a");
+    folder.list(List.of(workerAt("worker-0", FreePorts.run(3))));
+    ClusterFolder copy = ClusterFolder.create(path.resolve("copy"));
+    copy.list(folder.nodes());
+    Files.copy(folder.path().resolve(KeptSettings.FILE), copy.path().resolve(KeptSettings.FILE));
+    folder = copy;
+
+    assertThatThrownBy(() -> up(null, Map.of())).hasMessageContaining("--bucket");
+    assertThat(errorsOf("cluster", "start", "worker-0", "--dir", folder.path().toString()))
+        .contains("copy of a cluster that has a bucket");
+    assertThat(up(null, Map.of(), "--bucket=s3://state/b").workerFlags())
+        .containsExactly("--bucket", "s3://state/b");
+  }
+
+  @Test
   void aCopySendsNoEffectHoweverItIsStarted() throws IOException {
     up(null, Map.of(), "--effect=Charge=http://a/");
     folder.list(List.of(worker("worker", "--effect", "Charge=http://a/")));

@@ -49,7 +49,7 @@ class SchedulerPlantedBugsTest {
           Map.entry("TALLIES", 60),
           Map.entry("POLLS", 100),
           Map.entry("FILLS", 300),
-          Map.entry("LAYERS", 400),
+          Map.entry("LAYERS", 1_000),
           Map.entry("SPOOLS", 3_000));
 
   /** Begins the name of a campaign under one {@link LastingFault}. */

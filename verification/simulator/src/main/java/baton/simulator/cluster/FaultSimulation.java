@@ -308,6 +308,9 @@ public final class FaultSimulation {
     trials.purge();
     await("deleted the old files", () -> !trials.isPurging() && trials.hasOnlyNeededFiles());
     await("fallen quiet after the purge", this::staysQuiet);
+    trials.addFileOfACopy();
+    trials.purge();
+    await("fallen quiet beside a copy", () -> !trials.isPurging() && staysQuiet());
   }
 
   /** Every timer must get its wake, and every effect its answer. */

@@ -6,8 +6,9 @@ import static baton.simulator.cluster.LogOracle.require;
 
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
-import baton.engine.cluster.storage.BaseFiles;
+import baton.engine.cluster.storage.BucketNames;
 import baton.engine.cluster.storage.SnapshotIndex;
+import baton.engine.state.Partitioner;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,9 +23,6 @@ import java.util.stream.Collectors;
  */
 final class LayerTrials {
   private static final long PURGE_REMINDER = 100 * MILLI;
-
-  /** Of a cluster that was restored from this one, or the other way round. */
-  private static final List<String> OTHERS_FILES = List.of("0-0", "g-0");
 
   private final SimulatedCluster cluster;
   private final EventLoop eventLoop;
@@ -41,6 +39,7 @@ final class LayerTrials {
 
   private Snapshot.Base neededFor;
   private long purgeNumber;
+  private boolean hasCopy;
 
   LayerTrials(long seed, SimulatedCluster cluster, LogOracle oracle) {
     this.cluster = cluster;
@@ -65,12 +64,14 @@ final class LayerTrials {
       // The state then seems large, so bases are rare.
       long extraBytes = 1L << random.nextInt(14, 26);
       cluster.machines.forEach(machine -> machine.disk.extraLastingBytes = extraBytes);
-      OTHERS_FILES.forEach(name -> bucket.put(name, new byte[1]));
+      String others = BucketNames.prefixOf(0, Snapshot.first(seed, 0, Partitioner.UNKEYED));
+      bucket.put(others, new byte[1]);
       bucket.deletionObserver =
           name -> {
+            require(!name.equals(others), "another cluster's file is deleted");
             require(
-                name.startsWith(BaseFiles.prefixOf(oracle.snapshot().clusterId())),
-                "another cluster's file is deleted");
+                !hasCopy || !everNeededFiles.contains(name),
+                "a file is deleted that a copy of the log may need");
             require(!filesOf(needed).contains(name), "a file is deleted that a kept base needs");
           };
     }
@@ -117,6 +118,15 @@ final class LayerTrials {
       purgeNumber = oracle.snapshotNumber() + 2;
       eventLoop.count("purges", 1);
       remind(purgeNumber);
+    }
+  }
+
+  /** A copy of the log nodes' disks has got as far as this cluster, in an epoch of its own. */
+  void addFileOfACopy() {
+    if (bucket != null && oracle.snapshot().epochId() != 0) {
+      hasCopy = true;
+      String ours = BucketNames.prefixOf(0, oracle.snapshot());
+      bucket.put(ours.replaceFirst("\\w+-$", "other-"), new byte[1]);
     }
   }
 

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One worker at a time serves, and each request stores a key that does not compress. */
 class LayersTest {
@@ -136,6 +138,27 @@ class LayersTest {
     assertThatThrownBy(() -> eventLoop.runFor(20 * SECOND))
         .isInstanceOf(FatalException.class)
         .hasMessageContaining("another snapshot of that number");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void aCopyOfTheLogDeletesNothingOnceTheOriginalHasGoneOn(int countInTheCopy) {
+    SimulatedBucket bucket = cluster.log.addBucket();
+    start(first);
+    add(first, 100);
+    eventLoop.runFor(5 * SECOND);
+    Runnable useTheCopy = cluster.log.copy();
+    add(first, 1);
+    eventLoop.runFor(2 * SECOND);
+    first.stop();
+    Set<String> originals = Set.copyOf(bucket.names());
+    useTheCopy.run();
+
+    start(second);
+    add(second, countInTheCopy);
+    purge(second);
+
+    assertThat(bucket.names()).containsAll(originals);
   }
 
   @Test

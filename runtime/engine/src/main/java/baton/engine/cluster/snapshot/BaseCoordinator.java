@@ -52,7 +52,6 @@ final class BaseCoordinator {
   private final Consumer<UnfinishedBase> recorder;
   private final Runnable written;
   private final BasePlace place;
-  private final long clusterId;
 
   /** The streams' epochs from before the slice or the layer under way was ordered. */
   private List<Long> epochs;
@@ -93,7 +92,6 @@ final class BaseCoordinator {
       MemberChannel channel,
       StreamOffsets streamOffsets,
       ReferenceCheck references,
-      long clusterId,
       Optional<UnfinishedBase> interrupted,
       Consumer<UnfinishedBase> recorder,
       Runnable written) {
@@ -105,7 +103,6 @@ final class BaseCoordinator {
     this.channel = channel;
     this.streamOffsets = streamOffsets;
     this.references = references;
-    this.clusterId = clusterId;
     this.recorder = recorder;
     this.written = written;
     place = BasePlace.at(channel.roster().version(), log.bucket().isPresent());
@@ -188,7 +185,7 @@ final class BaseCoordinator {
 
   void sliceWritten(List<SnapshotPart> parts) {
     Snapshot start = base.start();
-    BaseFiles files = new BaseFiles(log, place, clusterId, start.number(), start.number());
+    BaseFiles files = filesOf(base);
     if (!base.isAtLastSlice()) {
       writeIndex(
           files,
@@ -217,7 +214,7 @@ final class BaseCoordinator {
     LayerPlan plan = layer;
     if (plan != null && plan.last().number() == number) {
       writeIndex(
-          new BaseFiles(log, place, clusterId, plan.beneath().number(), number),
+          filesOf(plan),
           parts,
           () -> plan.indexOf(parts),
           () -> plan.equals(layer),
@@ -235,7 +232,7 @@ final class BaseCoordinator {
     recorder.accept(next);
     channel.send(
         BroadcastTree.LEADER,
-        new WriteBase(next.start().number(), next.slice(), place == BasePlace.BUCKET));
+        new WriteBase(next.start().number(), next.slice(), filesOf(next).prefix()));
   }
 
   private void planLayer(Snapshot latest) {
@@ -258,11 +255,18 @@ final class BaseCoordinator {
     channel.send(
         BroadcastTree.LEADER,
         new WriteLayer(
-            plan.beneath().number(),
             plan.beneath().lastNumber(),
             plan.last(),
             plan.spanMillis() / MIN_LAYER_SPEED,
-            place == BasePlace.BUCKET));
+            filesOf(plan).prefix()));
+  }
+
+  private BaseFiles filesOf(UnfinishedBase full) {
+    return BaseFiles.of(log, place, full.start().number(), full.start());
+  }
+
+  private BaseFiles filesOf(LayerPlan plan) {
+    return BaseFiles.of(log, place, plan.beneath().number(), plan.last());
   }
 
   private record WrittenIndex(BlobRef blobRef, long bytes) {}

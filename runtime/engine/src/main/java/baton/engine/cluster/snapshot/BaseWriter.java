@@ -57,7 +57,6 @@ public final class BaseWriter {
   private final Jobs jobs;
   private final LocalSnapshotStore localStore;
   private final ReportAggregator reports;
-  private final long clusterId;
   private final int version;
   private final int self;
   private final int workerCount;
@@ -77,8 +76,7 @@ public final class BaseWriter {
       Jobs jobs,
       MemberChannel channel,
       LocalSnapshotStore localStore,
-      ReportAggregator reports,
-      long clusterId) {
+      ReportAggregator reports) {
     this.settings = settings;
     this.clock = clock;
     this.log = log;
@@ -86,7 +84,6 @@ public final class BaseWriter {
     this.jobs = jobs;
     this.localStore = localStore;
     this.reports = reports;
-    this.clusterId = clusterId;
     version = channel.roster().version();
     self = channel.self();
     workerCount = channel.roster().size();
@@ -128,6 +125,7 @@ public final class BaseWriter {
   }
 
   private abstract class Writing {
+    final long number;
     final BaseFiles files;
     final List<SnapshotPart> parts = new ArrayList<>();
     long nextStepAt;
@@ -135,8 +133,9 @@ public final class BaseWriter {
     private final List<Chunk> unwritten = new ArrayList<>();
     private boolean isLastStep;
 
-    Writing(boolean isToBucket, long baseNumber, long number) {
-      files = new BaseFiles(log, BasePlace.at(version, isToBucket), clusterId, baseNumber, number);
+    Writing(long number, String filePrefix) {
+      this.number = number;
+      files = new BaseFiles(log, BasePlace.at(version, !filePrefix.isEmpty()), filePrefix);
     }
 
     abstract boolean canRead();
@@ -220,10 +219,10 @@ public final class BaseWriter {
     private BaseReader reader;
 
     Slice(WriteBase order) {
-      super(order.isToBucket(), order.number(), order.number());
+      super(order.number(), order.filePrefix());
       partitions.and(order.partitions());
       sharerCount =
-          order.isToBucket()
+          files.place() == BasePlace.BUCKET
               ? Math.min(workerCount, WORKERS_THAT_SHARE_A_BUCKETS_RATE)
               : workerCount;
       nextStepAt = clock.now() + millisForSteps(self % sharerCount);
@@ -231,7 +230,7 @@ public final class BaseWriter {
 
     @Override
     boolean canRead() {
-      return localStore.lowestWatermark(owned) >= files.number();
+      return localStore.lowestWatermark(owned) >= number;
     }
 
     @Override
@@ -249,7 +248,7 @@ public final class BaseWriter {
 
     @Override
     Report report() {
-      return new Report(Task.BASE, files.number(), List.copyOf(parts));
+      return new Report(Task.BASE, number, List.copyOf(parts));
     }
   }
 
@@ -260,7 +259,7 @@ public final class BaseWriter {
     private final long mostMillis;
 
     Layer(WriteLayer order) {
-      super(order.isToBucket(), order.baseNumber(), order.last().number());
+      super(order.last().number(), order.filePrefix());
       reader =
           new LayerReader(
               log, owned, order.afterNumber(), order.last(), stepBytes, disk.hashSeed());
@@ -287,8 +286,7 @@ public final class BaseWriter {
 
     @Override
     Report report() {
-      return new Report(
-          Task.LAYER, files.number(), List.copyOf(parts.reversed()), reader.datedBytes());
+      return new Report(Task.LAYER, number, List.copyOf(parts.reversed()), reader.datedBytes());
     }
   }
 }

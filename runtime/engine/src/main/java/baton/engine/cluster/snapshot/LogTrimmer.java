@@ -1,11 +1,9 @@
 package baton.engine.cluster.snapshot;
 
 import baton.engine.cluster.control.Snapshot;
-import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.SnapshotSettings;
-import baton.engine.cluster.storage.BaseFiles;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
@@ -14,8 +12,8 @@ import baton.engine.cluster.support.WorkerClock;
 /**
  * Deletes what recovery no longer needs from the log, keeping one snapshot and one base in reserve.
  * It trims input up to the snapshot before the latest, and deltas up to the base or layer before
- * the latest. From a bucket it deletes the bases before that. Both are committed, so even a deposed
- * leader trims safely. It never goes past the oldest {@link Checkpoint}.
+ * the latest. Both are committed, so even a deposed leader trims safely. It never goes past the
+ * oldest {@link Checkpoint}.
  */
 final class LogTrimmer {
   private final SnapshotSettings settings;
@@ -27,14 +25,6 @@ final class LogTrimmer {
   private long[] trimmed = new long[Streams.COUNT];
   private boolean changed;
   private boolean busy;
-
-  /** The latest that this leader has committed, or null. */
-  private Snapshot committed;
-
-  /** The bucket has been cleared of the bases before this number. */
-  private long sweptNumber;
-
-  private boolean isSweeping;
 
   LogTrimmer(
       SnapshotSettings settings, WorkerClock clock, Telemetry telemetry, Log log, Jobs jobs) {
@@ -58,14 +48,12 @@ final class LogTrimmer {
       }
     }
     changed = true;
-    committed = latest;
   }
 
   void tick() {
     if (busy || !changed || !turn.isDue(settings.trimMillis())) {
       return;
     }
-    log.bucket().ifPresent(this::sweep);
     long[] from = trimmed;
     long[] to = allowed.clone();
     busy = true;
@@ -80,27 +68,6 @@ final class LogTrimmer {
         () -> {
           changed = true;
           busy = false;
-        });
-  }
-
-  /** It has its own job, so that a bucket which is slow or down holds up no trim. */
-  private void sweep(Bucket bucket) {
-    Snapshot latest = committed;
-    if (isSweeping || latest.oldestBaseNumber() <= sweptNumber) {
-      return;
-    }
-    isSweeping = true;
-    jobs.attempt(
-        () -> BaseFiles.deleteUnneeded(bucket, latest),
-        count -> {
-          telemetry.count("bucket_files_deleted", count);
-          sweptNumber = latest.oldestBaseNumber();
-          isSweeping = false;
-          changed |= committed.oldestBaseNumber() > sweptNumber;
-        },
-        () -> {
-          isSweeping = false;
-          changed = true;
         });
   }
 

@@ -87,6 +87,7 @@ public final class SnapshotCoordinator {
   private final Ordering ordering;
   private final Supplier<Quarantine> quarantine;
   private final LogTrimmer trimmer;
+  private final Optional<BucketKeeper> bucketKeeper;
   private final BaseCoordinator bases;
   private final long periodMillis;
   private Snapshot latest;
@@ -147,11 +148,13 @@ public final class SnapshotCoordinator {
             channel,
             streamOffsets,
             references,
-            latest.clusterId(),
             interrupted,
             this::recordProgress,
             this::cutNow); // The generation may not last until the next is due.
     trimmer = new LogTrimmer(settings, clock, telemetry, log, jobs);
+    bucketKeeper =
+        log.bucket()
+            .map(bucket -> new BucketKeeper(settings.trimMillis(), clock, telemetry, bucket, jobs));
     periodMillis = snapshotPeriodMillis;
     lastCutMillis = clock.realMillis();
     latest.recentIndexes().stream().findFirst().ifPresent(this::noteEndsOf);
@@ -185,6 +188,7 @@ public final class SnapshotCoordinator {
     }
     cutIfDue();
     trimmer.tick();
+    bucketKeeper.ifPresent(BucketKeeper::tick);
   }
 
   public void cutIfDue() {
@@ -420,6 +424,7 @@ public final class SnapshotCoordinator {
 
   private void committed(Snapshot next) {
     trimmer.committed(latest, next);
+    bucketKeeper.ifPresent(keeper -> keeper.committed(next, ordering.timeline()));
     latest = next;
     inputEpochs = draft.epochs;
     draft = null;

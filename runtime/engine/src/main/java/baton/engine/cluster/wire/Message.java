@@ -45,11 +45,12 @@ public sealed interface Message {
   @Tag(3)
   record SnapshotCommitted(@Tag(1) Snapshot snapshot) implements Broadcast {}
 
+  /** The prefix is that of its files in the bucket, and empty if it goes to the log. */
   @Tag(4)
   record WriteBase(
       @Tag(1) long number,
       @Tag(2) BitSet partitions,
-      @Tag(value = 3, since = ClusterVersion.V0_4_0) boolean isToBucket)
+      @Tag(value = 3, since = ClusterVersion.V0_4_0) String filePrefix)
       implements Broadcast {}
 
   /**
@@ -59,11 +60,10 @@ public sealed interface Message {
    */
   @Tag(value = 30, since = ClusterVersion.V0_4_0)
   record WriteLayer(
-      @Tag(1) long baseNumber,
-      @Tag(2) long afterNumber,
-      @Tag(3) Snapshot last,
-      @Tag(4) long mostMillis,
-      @Tag(5) boolean isToBucket)
+      @Tag(1) long afterNumber,
+      @Tag(2) Snapshot last,
+      @Tag(3) long mostMillis,
+      @Tag(4) String filePrefix)
       implements Broadcast {}
 
   /** Something is waiting for the log, so everyone should see whether they can reach it. */

@@ -1,0 +1,99 @@
+package baton.engine.cluster.storage;
+
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Timeline;
+import baton.engine.cluster.port.LogUnavailable;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names the files in a bucket, and says which may be deleted. A name is {@code
+ * CLUSTER-BASE-POSITION-EPOCH-} and what makes it unique. BASE is the number of the base that the
+ * file belongs to, and the next two are of the snapshot that it was written for.
+ *
+ * <p>A restored cluster has a new ID, so it never touches the files of the one that it came from. A
+ * copy of the log nodes' disks has the same ID, and shows only by its other epochs.
+ */
+public final class BucketNames {
+  private static final int HASH_BYTES = 12;
+  private static final Pattern NAME =
+      Pattern.compile("\\w+-(\\p{XDigit}{16})-(\\p{XDigit}{16})-(\\w+)-.*");
+
+  private BucketNames() {}
+
+  /** What the names of that cluster's files begin with. */
+  public static String prefixOf(long clusterId) {
+    return hashOf(clusterId) + "-";
+  }
+
+  /** Likewise for the base that is begun at that snapshot, or for the layer that ends there. */
+  public static String prefixOf(long baseNumber, Snapshot snapshot) {
+    HexFormat hex = HexFormat.of();
+    return prefixOf(snapshot.clusterId())
+        + String.join(
+            "-",
+            hex.toHexDigits(baseNumber),
+            hex.toHexDigits(snapshot.position()),
+            hashOf(snapshot.epochId()),
+            "");
+  }
+
+  /**
+   * The files of every base before the oldest that the snapshot keeps. No later snapshot keeps an
+   * earlier base, so even a deposed leader may delete them. Throws {@link LogUnavailable} if any
+   * file is of another history, since that may still need them.
+   *
+   * @param latest committed, and the latest at some time after the names were listed
+   */
+  public static List<String> unneeded(
+      Collection<String> names, Snapshot latest, Timeline timeline) {
+    String ours = prefixOf(latest.clusterId());
+    List<Matcher> files =
+        names.stream()
+            .filter(name -> name.startsWith(ours))
+            .sorted()
+            .map(NAME::matcher)
+            .filter(Matcher::matches)
+            .toList();
+    for (Matcher file : files) {
+      if (!isOfThisHistory(file, latest, timeline)) {
+        throw new LogUnavailable(
+            ("no old base is deleted from the bucket, since a copy of this cluster's log, or a later"
+                    + " state of it, has written %s. Once that is stopped or has its own bucket,"
+                    + " delete its files")
+                .formatted(file.group()));
+      }
+    }
+    return files.stream()
+        .filter(file -> HexFormat.fromHexDigitsToLong(file.group(1)) < latest.oldestBaseNumber())
+        .map(Matcher::group)
+        .toList();
+  }
+
+  /** A snapshot that a founding or a restore wrote has no epoch, and old ones are forgotten. */
+  private static boolean isOfThisHistory(Matcher file, Snapshot latest, Timeline timeline) {
+    long position = HexFormat.fromHexDigitsToLong(file.group(2));
+    return position <= latest.position()
+        && (file.group(3).equals(hashOf(0))
+            || timeline.epochBefore(position).stream()
+                .allMatch(epoch -> file.group(3).equals(hashOf(epoch.id()))));
+  }
+
+  /** The IDs of clusters and epochs are secrets. */
+  private static String hashOf(long secret) {
+    try {
+      byte[] hash =
+          MessageDigest.getInstance("SHA-256")
+              .digest(ByteBuffer.allocate(Long.BYTES).putLong(secret).array());
+      return HexFormat.of().formatHex(hash, 0, HASH_BYTES);
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}
