@@ -29,6 +29,8 @@ Four things follow.
 - **A peer that is down is owed.** A node may start on a voucher's word. It then copies the missing node's spool as soon as that answers, into the running broker, and is not ready while Kafka counts that node as up. That copy races with the other's start, which takes seconds, and only this case relies on `/readyz`. It takes an old disk while another node is down.
 - **A cut can leave the end below the last trim,** where Kafka would drop the copies at its start. So the trim is lowered first.
 
+Only a trusted disk can reach that point without knowing of the spools, and it copies them once its broker runs. A spool that missed a purge can hand its old input to the others, so the manual asks for another purge.
+
 It costs each restart the transfer of about 1.5 s of input from each peer, or up to 6.5 s after a blackout.
 
 What remains is the stated limit: two disks that are lost together take the last commits with them, if the third lacked those. That is now so for about 50 ms of every commit's life, or until a worker starts. Before, it needed a node that lagged.
@@ -47,6 +49,8 @@ What remains is the stated limit: two disks that are lost together take the last
 
 `SpoolSimulation` now replaces disks in turn in 40% of its seeds. Each seed ends with a fenced node, a trim that checks the epoch, and a takeover with one log node gone for good. It finds a planted bug for both halves of rule 10 that are in the engine.
 Chance alone did not find the late answer in 3,000 seeds, nor did a replacement beside each slow job. A tenth of the seeds now stage it.
+
+The probe with six workers and a noisy log node, of page 489, again gave no verdict. On four cores of a disturbed host, 12% of its calls were late with no noise. So whether spools cost latency where cores are short is still open.
 
 ## The two cases of `EvictionTest`
 
