@@ -2,8 +2,9 @@ package baton.server.disk;
 
 import baton.engine.state.HashedKey;
 import baton.server.memory.PageRange;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * Tells which keys the system has paged out, and brings them back. Asking the system costs more
@@ -14,6 +15,12 @@ final class Paging {
 
   /** Checking this many keys takes about as long as a dozen waits for a quick disk. */
   private static final int CHECKS_AFTER_A_MISS = 4_096;
+
+  /**
+   * For each fetch, of which a few run side by side. That fills a disk's own queue. Every reply
+   * waits for a write to the same disk, which would stand behind all of a longer one.
+   */
+  private static final int READS_IN_FLIGHT = 16;
 
   /** What a look-up reads, in order. Each tells where the next lies. */
   enum Step {
@@ -46,19 +53,22 @@ final class Paging {
   }
 
   /**
-   * The disk gets the reads of all the keys at once, and no lock is held while they wait. Asking
+   * The disk gets the reads of several keys at once, and no lock is held while they wait. Asking
    * for a page that is in memory costs no more than asking whether it is.
    */
   void fetch(List<HashedKey> keys) throws StoreCorrupted {
     for (Step step : STEPS) {
-      List<PageRange> pages = new ArrayList<>();
+      Queue<PageRange> requested = new ArrayDeque<>();
       for (HashedKey key : keys) {
         if (tables.pagesOf(key, step) instanceof PageRange range) {
+          if (requested.size() == READS_IN_FLIGHT) {
+            requested.remove().await();
+          }
           range.request();
-          pages.add(range);
+          requested.add(range);
         }
       }
-      pages.forEach(PageRange::await);
+      requested.forEach(PageRange::await);
     }
   }
 
