@@ -21,6 +21,7 @@ Those shares are from a run whose index stayed in memory. **That was my first mi
 2. **A Bloom filter beside each file of the index** rules out new request IDs, at 12 bits each. It is outside the heap, since each merge replaces it, and has a fixed share. Beyond that it lets more pass.
 3. **Small writes are blind.** See below.
 4. **A fetch no longer asks which pages are missing.** It asked again in each round, which was a third of its time.
+5. **At most 64 reads are in flight,** and not 512. Every reply waits for a synced note on the same disk, which stood behind them all.
 
 **The filter at first did nothing.** A type is tagged by name if its first change in the store is cold. A worker's own records have no type, share the summary of the requests' nameless one, and come first. So in every real store, requests had been tagged by their whole keys, and a record had never shared its slot with its order, as the design and its test said.
 
@@ -46,8 +47,20 @@ Four workers with heaps of 512 MB held 60 million accounts, and shared four core
 | before | 6.7, 6.5 | 82 | 248, 219 | 33%, 39% | 26 s | 525 and 334 |
 | with all but the mended tags | 4.2, 4.0 | 69 | 197, 177 | 33%, 40% | 30 s | 529 and 685 |
 | with all | **3.0, 3.1** | 87 | 174, 156 | 47%, 59% | 31 s | 526 and 681 |
+| and 64 reads in flight, as the host grew quieter | 2.7, 2.7 | 83 | 120, 96 | not comparable | not kept | 534 and 681 |
 
-Loading 20 million accounts took 12.0 µs each before, and 13.0 after. Applying deltas fell from 23% of the time to 4.6%.
+A page that is read twice between two of the pager's rounds counts once, so quicker runs read fewer. Loading 20 million accounts took 12.0 µs each before, and 13.0 after. Applying deltas fell from 23% of the time to 4.6%.
+
+**One read of 20,000 cold keys** ran on three workers whose disks take 1 ms a read, four at a time, beside small writes to cached keys. Each row is one run on a crowded host, and they vary too much to rank.
+
+| | the read took | the other calls, a second | keys set aside |
+| --- | --- | --- | --- |
+| before | 4.6 s | from 283 to 50 | 1,150 |
+| with asks that wait, and 512 reads in flight | 7.0 s | from 402 to 55 | 3,770 |
+| with 64 | 2.9 s | from 292 to 78 | none was counted |
+
+All three logged two or three long turns of an engine in `Homes.readExpected`. So **this case is not shown to be mended.** Keys are sampled until one is missing, and on such a disk the reads before that are enough to stop an engine.
+With kills and wipes, 150 such reads, writes and aborts, and 20,000 small calls beside them, matched the serial run.
 
 ## What stands in the way
 
