@@ -44,7 +44,16 @@ One run each on a quiet host of 32 cores, at 213,000 requests a second, after a 
 
 A later build (af130b7f), after a rehearsal and with commits by a majority, was run once with a noisy leader: 60; 372, 1,019, 1,466, 1,531, 385, 70, 62, with a gap of 0.23 s. **That still misses by three seconds.**
 We do not have the times of its finding and its claim. On 16 machines they lay 0.3 to 4.4 s apart, the longest under a backlog. The plan waits for its standbys and for two snapshots through the slow worker, while the backlog grows.
-Draining at once, or passing the lead before the snapshot, is the next thing to try.
+
+So a plan that sheds now drains at once, and does not wait for a quick snapshot. One disturbed run, with no run of the old rule beside it, gave these:
+
+| noise at | % stolen | found, and resting, after | the gap | the p99 of each second of noise |
+| --- | --- | --- | --- | --- |
+| the leader | 15 | 0.7 and 1.7 s | 0.59 s | spoilt by an earlier backlog |
+| the hot host | 10 | 1.0 and 1.4 s | 0.22 s | 877, 2,310, 1,327, 766, 506, 309 |
+| another worker | 4 | 0.5 and 0.8 s | 0.08 s | 1,671, 639, 203, 63, 61 |
+
+The rest now begins within two seconds. What follows is the backlog, which drains only as fast as the peak exceeds the load.
 
 ## On 16 machines
 

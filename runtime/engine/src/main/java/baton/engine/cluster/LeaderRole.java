@@ -241,10 +241,15 @@ final class LeaderRole {
     snapshotCoordinator.cutIfDue();
   }
 
-  /** Requests go on until just after a quick snapshot, so that they wait only for a small one. */
+  /**
+   * Requests go on until just after a quick snapshot, so that they wait only for a small one. But
+   * no snapshot is quick beside a slow member, and a backlog grows until that has shed its work.
+   */
   private void drainForPlan() {
     if (reconfigurator.readyPlan().isEmpty()
-        || (!snapshotCoordinator.hurry() && !ordering.progress().isAllInSnapshot())) {
+        || (!snapshotCoordinator.hurry()
+            && stragglerDetector.slowMembers().isEmpty()
+            && !ordering.progress().isAllInSnapshot())) {
       return;
     }
     Roster plan = reconfigurator.readyPlan().get();
