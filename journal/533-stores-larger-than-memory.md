@@ -58,9 +58,19 @@ A page that is read twice between two of the pager's rounds counts once, so quic
 | before | 4.6 s | from 283 to 50 | 1,150 |
 | with asks that wait, and 512 reads in flight | 7.0 s | from 402 to 55 | 3,770 |
 | with 64 | 2.9 s | from 292 to 78 | none was counted |
+| and with checks after a slow read, on a host still more crowded | 11.8 and 9.9 s | from 104 to 48, and from 168 to 58 | 10,135 and 9,425 |
 
-All three logged two or three long turns of an engine in `Homes.readExpected`. So **this case is not shown to be mended.** Keys are sampled until one is missing, and on such a disk the reads before that are enough to stop an engine.
-With kills and wipes, 150 such reads, writes and aborts, and 20,000 small calls beside them, matched the serial run.
+The first three each logged two or three long turns of an engine in `Homes.readExpected`. One key in 128 is checked until one is missing, so about 128 reads block first, whatever share is missing. So now the next 32 keys are also checked after any slow read.
+The last two runs each logged one such turn, among many that came from the crowding. **The other calls still lose over half of their rate,** since their replies need the same disk.
+Before the last two changes, with kills and wipes, 150 such reads, writes and aborts, and 20,000 small calls beside them, matched the serial run.
+
+**Heaps and waiting runs.** What had grown was the index, up to its quarter of the heap. With heaps of 360 MB, two workers had these, by `run.py pending-speed runs --workers 2 --worker-memory 600 --pending 6000000`:
+
+| waiting runs, in millions | 1.5 | 3 | 4.5 | 6 |
+| --- | --- | --- | --- | --- |
+| largest live heap, in MB | 66 | 82 | 85 | 88 |
+
+The rest is about 2 bytes for each run of the cluster. The roots of the timers' index are on the heap and explain some of that. It was not changed.
 
 ## What stands in the way
 

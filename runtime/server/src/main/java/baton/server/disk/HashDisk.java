@@ -181,7 +181,9 @@ public final class HashDisk implements Disk, Closeable {
   @Override
   public void readAll(HashedKey[] keys, ObjIntConsumer<byte[]> receiver) {
     try {
+      long startNanos = System.nanoTime();
       tables.readAll(keys, receiver);
+      paging.readTook(System.nanoTime() - startNanos);
     } catch (StoreCorrupted corruption) {
       throw folder.damaged(corruption);
     } catch (InternalError fault) {

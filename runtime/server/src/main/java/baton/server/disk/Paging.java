@@ -9,12 +9,18 @@ import java.util.Queue;
 /**
  * Tells which keys the system has paged out, and brings them back. Asking the system costs more
  * than a read from memory, so only a sample of keys is checked until one is found to be missing.
+ * The sample is one key in many, and the next few after each slow read.
  */
 final class Paging {
   static final int KEYS_FOR_A_SAMPLE = 128;
 
   /** Checking this many keys takes about as long as a dozen waits for a quick disk. */
   private static final int CHECKS_AFTER_A_MISS = 4_096;
+
+  /** A thread that loses its core is as slow, so these checks must cost far less than the wait. */
+  private static final int CHECKS_AFTER_A_SLOW_READ = 32;
+
+  static final long SLOW_READ_NANOS = 500_000;
 
   /**
    * For each fetch, of which a few run side by side. That fills a disk's own queue. Every reply
@@ -50,6 +56,13 @@ final class Paging {
     boolean isInMemory = hasAllPagesOf(key);
     dueChecks = isInMemory ? Math.max(0, dueChecks - 1) : CHECKS_AFTER_A_MISS;
     return isInMemory;
+  }
+
+  /** Notes how long a group of keys took to read. */
+  void readTook(long nanos) {
+    if (nanos >= SLOW_READ_NANOS) {
+      dueChecks = Math.max(dueChecks, CHECKS_AFTER_A_SLOW_READ);
+    }
   }
 
   /**

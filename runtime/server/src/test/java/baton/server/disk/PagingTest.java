@@ -51,6 +51,33 @@ class PagingTest {
     }
   }
 
+  @Test
+  void theKeyAfterASlowReadIsChecked(@TempDir Path folder) throws Throwable {
+    assumeFalse(Files.getFileStore(folder).type().equals("tmpfs"), "it has no disk to page out to");
+    List<Change> changes =
+        IntStream.range(0, 8)
+            .mapToObj(i -> new StateKey("Doc", "k" + i).encode(Partitioner.UNKEYED))
+            .map(key -> new Change(key, new byte[900_000]))
+            .toList();
+    try (HashDisk disk = HashDisk.open(folder, 64 << 20, 20)) {
+      disk.write(changes);
+      changes.forEach(it -> assertThat(disk.read(it.key())).isEqualTo(it.value()));
+      List<HashedKey> keys =
+          changes.stream().map(it -> HashedKey.of(it.key(), disk.hashSeed())).toList();
+      pageOut(folder);
+      disk.readAll(
+          new HashedKey[] {keys.getLast()},
+          (_, _) -> {
+            long end = System.nanoTime() + Paging.SLOW_READ_NANOS;
+            while (System.nanoTime() - end < 0) {
+              Thread.onSpinWait();
+            }
+          });
+
+      assertThat(keys).anyMatch(key -> !disk.isInMemory(key));
+    }
+  }
+
   @SuppressWarnings("restricted")
   private static void pageOut(Path folder) throws Throwable {
     Linker linker = Linker.nativeLinker();
