@@ -21,3 +21,13 @@ A worker has one engine thread, so it uses about four cores. On a larger machine
 - **Each process is started by `bin/baton` with the operator's own arguments** and its number, and works out its own ports. So the supervisor knows no other flag.
 - **A process halts when the pipe from its supervisor closes.** Otherwise a killed command would leave orphans that hold its ports and folders, and its restart would fail for ever.
 - **A process that fails is restarted alone,** since stopping the others would turn one failure into a machine's. A wrong flag must not loop, so the command fails once every process has refused to start.
+
+## Growing for a sale
+
+```sh
+benchmarks/processes.sh 3 3 --scale 0.002 --rate 2000 --seconds 55 --warmup 5
+```
+
+The engine needed no change: workers that start together join in one plan, and those that are told to leave together go in one. In that run, on four cores, three workers joined three and left again in one generation each way. No call was refused, the longest gap in answers was 0.23 s, and the audit passed. Its clients used only the first three.
+
+Two things stood in the way, both in `deploy/`. The script removed pods one at a time, which copied some partitions several times. And the manual had `--expect-workers` follow the number of pods, which changed their template and so replaced them all. It is now the fewest that the operator runs. The script was tested only against a stand-in for `kubectl`.

@@ -32,7 +32,7 @@ class BlindWritesTest {
 
   @TempDir Path folder;
 
-  /** With few busy keys, compaction passes the same blind slot twice before a merge. */
+  /** With few busy keys, merges are rarer, and more blind slots are written again before one. */
   @ParameterizedTest
   @ValueSource(ints = {KEYS_IN_A_PARTITION, 100})
   void agreesWithAMapAndKeepsExactAccounts(int busyCount) throws Exception {
