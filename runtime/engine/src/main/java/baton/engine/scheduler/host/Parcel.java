@@ -155,12 +155,13 @@ public final class Parcel {
       return;
     }
     luggage = new SlotList<>();
-    broughtCount = join.luggage().size();
-    for (int i = 0; i < broughtCount; i++) {
-      Loan loan = join.luggage().get(i);
-      require(loan.handle() != Loan.PEEKED, "luggage has been lent", loan);
-      luggage.add(new HostedSlot(loan.type(), loan.key())).fill(loan, HostedSlot.Access.LUGGAGE);
-    }
+    join.luggage().forEach(this::open);
+    broughtCount = luggage.inOrder().size();
+  }
+
+  private void open(Loan loan) {
+    require(loan.handle() != Loan.PEEKED, "luggage has been lent", loan.key());
+    luggage.add(new HostedSlot(loan.type(), loan.key())).fill(loan, HostedSlot.Access.LUGGAGE);
   }
 
   /** The slot may be null. */

@@ -517,7 +517,7 @@ public final class ActorCodec {
     return luggage;
   }
 
-  private Loan readLoan(ByteReader in) {
+  Loan readLoan(ByteReader in) {
     return new Loan(
         readType(in),
         in.readString(),

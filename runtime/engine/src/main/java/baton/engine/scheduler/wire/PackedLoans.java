@@ -1,5 +1,6 @@
 package baton.engine.scheduler.wire;
 
+import java.util.function.Consumer;
 import baton.steps.bytes.ByteReader;
 import java.util.AbstractList;
 import java.util.List;
@@ -34,6 +35,18 @@ public final class PackedLoans extends AbstractList<Loan> implements RandomAcces
   @Override
   public int size() {
     return loans().size();
+  }
+
+  /** It keeps none of them, since most luggage is looked at only once. */
+  @Override
+  public void forEach(Consumer<? super Loan> action) {
+    if (loans != null) {
+      loans.forEach(action);
+      return;
+    }
+    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+      action.accept(codec.readLoan(in));
+    }
   }
 
   private List<Loan> loans() {
