@@ -34,6 +34,9 @@ final class HostDriver implements HostPipeline.Listener {
     void encoded(HostEncoder.Output output);
 
     void failed(VisitFailure failure);
+
+    /** The host's thread cannot keep up. It says so once in each period while that lasts. */
+    void hasBacklog();
   }
 
   private final Platform platform;
@@ -55,6 +58,7 @@ final class HostDriver implements HostPipeline.Listener {
   private boolean hasTurn = true;
   private long wakeAtNanos = ActorContext.NEVER;
   private long inboxBytes;
+  private long nextBacklogNanos = Long.MIN_VALUE;
 
   /** Those that no turn of the host has reported yet. */
   private int deliveryCount;
@@ -153,12 +157,17 @@ final class HostDriver implements HostPipeline.Listener {
 
   @Override
   public void turnEnded(HostPipeline.Turn turn, HostEncoder.Output output) {
+    long nowNanos = platform.monotonicNanos();
     deliveryCount -= turn.deliveryCount();
     wakeAtNanos = turn.wakeAtNanos();
     awaitsCommit = turn.awaitsCommit();
     load.worked(turn.workedNanos());
-    turn.closed().forEach(batch -> batch.noteWaitsIn(times, platform.monotonicNanos()));
+    turn.closed().forEach(batch -> batch.noteWaitsIn(times, nowNanos));
     results.encoded(output);
+    if (turn.hasBacklog() && load.isBusy(nowNanos) && nowNanos >= nextBacklogNanos) {
+      nextBacklogNanos = nowNanos + BacklogPrice.PERIOD_NANOS;
+      results.hasBacklog();
+    }
   }
 
   @Override

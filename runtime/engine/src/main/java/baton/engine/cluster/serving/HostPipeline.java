@@ -50,7 +50,8 @@ final class HostPipeline {
       int deliveryCount,
       long workedNanos,
       long wakeAtNanos,
-      boolean awaitsCommit) {}
+      boolean awaitsCommit,
+      boolean hasBacklog) {}
 
   /** Is called on the worker's thread, and never once the pipeline is closed. */
   interface Listener {
@@ -227,7 +228,8 @@ final class HostPipeline {
             deliveryCount,
             workedNanos,
             isTurnQueued ? ActorContext.NEVER : output.wakeAtNanos(),
-            host.awaitsCommit());
+            host.awaitsCommit(),
+            host.hasBacklog());
     deliveryCount = 0;
     workedNanos = 0;
 

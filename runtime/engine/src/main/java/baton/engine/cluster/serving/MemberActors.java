@@ -214,6 +214,14 @@ final class MemberActors implements HostDriver.Results {
     failed.accept(failure);
   }
 
+  @Override
+  public void hasBacklog() {
+    if (context.channel().roster().version() >= ClusterVersion.V0_4_0) {
+      context.telemetry().count("host_backlogs", 1);
+      packets.sendToAll(new SchedulerControl.Backlog());
+    }
+  }
+
   private void tellOfManifests() {
     long settled = shard.settledPosition();
     int unsettledCount = shard.unsettledCount();

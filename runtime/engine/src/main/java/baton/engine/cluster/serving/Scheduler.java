@@ -118,6 +118,7 @@ public final class Scheduler {
   private final Relayed relayed = new Relayed();
   private final TurnPacer pacer;
   private final PacketPrice price;
+  private final BacklogPrice backlogPrice;
   private final WakeTimer timer;
   private final Overlay overlay;
   private final PendingIndex pending;
@@ -175,6 +176,7 @@ public final class Scheduler {
             context.channel().roster().size() > 1,
             context.clock().monotonicNanos(),
             context.ports().platform().idleNanos());
+    backlogPrice = new BacklogPrice(context.channel().roster().size());
     timer = new WakeTimer(context.jobs());
     overlay = new Overlay(context.ports().disk(), context.snapshot().partitioner());
     pending = new PendingIndex(overlay);
@@ -278,7 +280,10 @@ public final class Scheduler {
     packets.relay().flushUrgent(beganNanos, pacer.urgentGapNanos());
     if (isTurn) {
       runUnlessEnded(this::takeTurn);
-      long priceNanos = price.nanosAt(beganNanos, context.ports().platform().idleNanos());
+      long priceNanos =
+          Math.max(
+              price.nanosAt(beganNanos, context.ports().platform().idleNanos()),
+              backlogPrice.nanosAt(beganNanos));
       pacer.took(beganNanos, packets.relay().flush(), priceNanos);
     }
     long nowNanos = context.clock().monotonicNanos();
@@ -492,6 +497,8 @@ public final class Scheduler {
       case SchedulerControl.CutReplay() -> cut(overlay.cut());
       case SchedulerControl.Closed closed -> ordering.closed(from, closed);
       case SchedulerControl.Spooling(boolean isOn) -> actors.spooling(isOn);
+      case SchedulerControl.Backlog() ->
+          backlogPrice.heardOfBacklog(context.clock().monotonicNanos());
       case SchedulerControl.CutWanted(long number) -> ordering.cutWanted(number);
       case SchedulerControl.FullOfChanges(boolean isFull) -> ordering.fullOfChanges(from, isFull);
     }

@@ -131,6 +131,10 @@ public sealed interface SchedulerControl {
   @Tag(value = 10, since = ClusterVersion.V0_4_0)
   record Spooling(@Tag(1) boolean isOn) implements SchedulerControl {}
 
+  /** The sender's host cannot keep up. See {@link BacklogPrice}. */
+  @Tag(value = 15, since = ClusterVersion.V0_4_0)
+  record Backlog() implements SchedulerControl {}
+
   /** From the leader: the snapshot under way is a {@link SettledCut}, at that {@link CutPoint}. */
   @Tag(value = 11, since = ClusterVersion.V0_4_0)
   record CutSettled(

@@ -12,7 +12,7 @@ public record ProcessSettings(
         @Range(min = 1, max = 1 << 14)
         int maxEffectsInFlight,
     @Help(
-            "The most time that a worker leaves between peer messages, on average. It leaves less where they are cheap and it has time to spare. More saves processor time, and lengthens each wait.")
+            "The most time that a worker leaves between peer messages, on average. It leaves less where they are cheap and it has time to spare. More saves processor time, and lengthens each wait. While a host cannot keep up, workers leave up to 600 whatever this says.")
         @Range(min = 0, max = 10_000)
         int frameMicros,
     @Help(

@@ -140,6 +140,11 @@ public final class BatchHost {
     return !parts.replies.hasRoom();
   }
 
+  /** Whether far more requests are ready to run than it has asked positions for. */
+  public boolean hasBacklog() {
+    return sealer.hasBacklog();
+  }
+
   /** Whether it has no request and no object. */
   public boolean isIdle() {
     return requests.isEmpty() && parts.residents.count() == 0;

@@ -128,6 +128,11 @@ final class Sealer {
     return !turns.isEmpty();
   }
 
+  /** Whether a full batch waits behind as many as may be sealed. */
+  boolean hasBacklog() {
+    return unrunCount >= MAX_UNRUN_BATCHES && ready.unsealedCount() >= tuning.maxBatchSize();
+  }
+
   boolean awaitsPositions() {
     return !unplaced.isEmpty();
   }

@@ -1,10 +1,10 @@
 package baton.engine.scheduler.wire;
 
-import java.util.function.Consumer;
 import baton.steps.bytes.ByteReader;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.RandomAccess;
+import java.util.function.Consumer;
 
 /**
  * The luggage of a join, which is decoded when it is first used. A request leaves the processor's

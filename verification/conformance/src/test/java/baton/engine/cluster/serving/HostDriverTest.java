@@ -71,8 +71,10 @@ class HostDriverTest implements HostDriver.Results {
   /** How long each job waits for its thread. */
   private long waitNanos;
 
-  /** How far the clock moves each time that it is read. */
-  private long stepNanos;
+  /** How long each job of the host works, between its first two readings of the clock. */
+  private long workNanos;
+
+  private int readingsUntilWork;
 
   private final Set<CodecThread> codecThreads = EnumSet.noneOf(CodecThread.class);
 
@@ -192,10 +194,10 @@ class HostDriverTest implements HostDriver.Results {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "50_000_000, true"})
+  @CsvSource({"0, false", "1_000_000_000, true"})
   void otherThreadsDecodeAndEncodeEvenSmallDeliveriesForABusyHost(long nanos, boolean isRelieved) {
     HostDriver driver = driverOf(topology.host(0), HostKind.FAST, Long.MAX_VALUE);
-    stepNanos = nanos;
+    workNanos = nanos;
     for (int age = 1; age <= 3; age++) {
       driver.receive(toHost(0, read(age, 1)));
       takeTurn(driver);
@@ -240,14 +242,37 @@ class HostDriverTest implements HostDriver.Results {
     assertThat(driver.counters().get(SchedulerCounter.VISITS)).isEqualTo(count / 2);
   }
 
+  /** A host that only waits for its positions would wait longer still if turns were long. */
+  @ParameterizedTest
+  @CsvSource({"1_000_000_000, 5_000, true", "1_000_000_000, 1_000, false", "0, 5_000, false"})
+  void aHostHasABacklogOnlyIfItIsBusyAndManyWait(long nanos, int count, boolean hasBacklog) {
+    HostDriver driver = driverOf(topology.host(0), HostKind.FAST, Long.MAX_VALUE);
+    workNanos = nanos;
+    ActorMessage.Join first = (ActorMessage.Join) read(1, 1);
+    for (int turn = 0, age = 1; turn < 4; turn++) {
+      for (int i = 0; i < count; i++) {
+        driver.receive(
+            toHost(
+                0,
+                new ActorMessage.Join(
+                    age++, first.submission(), 0, true, 0, List.of(), List.of())));
+      }
+      takeTurn(driver);
+    }
+
+    assertThat(sent.contains("backlog")).isEqualTo(hasBacklog);
+  }
+
   /** Runs the jobs in order, and their events in the opposite one. */
   private void takeTurn(HostDriver driver) {
     nowNanos += 100_000_000;
     driver.beginTurn();
-    driver.advance(nowNanos, true);
+    driver.advance(nowNanos + waitNanos, true);
     List<Runnable> events = new ArrayList<>();
     while (!jobs.isEmpty()) {
+      readingsUntilWork = 2;
       events.add(jobs.removeFirst().run());
+      readingsUntilWork = 0;
     }
     events.reversed().forEach(Runnable::run);
   }
@@ -284,7 +309,7 @@ class HostDriverTest implements HostDriver.Results {
             new Class<?>[] {Platform.class},
             (_, method, arguments) -> {
               if (method.getName().equals("monotonicNanos")) {
-                waitNanos += stepNanos;
+                waitNanos += --readingsUntilWork == 0 ? workNanos : 0;
                 return nowNanos + waitNanos;
               } else if (arguments[0] instanceof CodecThread thread) {
                 codecThreads.add(thread);
@@ -303,6 +328,11 @@ class HostDriverTest implements HostDriver.Results {
                 : message.getClass().getSimpleName());
       }
     }
+  }
+
+  @Override
+  public void hasBacklog() {
+    sent.add("backlog");
   }
 
   @Override
