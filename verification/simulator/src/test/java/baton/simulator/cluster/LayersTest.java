@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
+import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Layers;
 import baton.engine.cluster.control.Snapshot;
@@ -37,7 +38,8 @@ class LayersTest {
               .with("trimMillis", 100)
               .with("maxUncutBytes", 1 << 20)
               .with("coldStartMillis", 0),
-          new SimulatedReleases(List.of(new RelayProgram(0, 0))));
+          new SimulatedReleases(
+              List.of(new RelayProgram(0, 0), new RelayProgram(1, 0)), this::compareSlowly));
   private final SimulatedMachine first = cluster.addMachine();
   private final SimulatedMachine second = cluster.addMachine();
   private final List<LifecycleEvent> notices = new ArrayList<>();
@@ -247,6 +249,28 @@ class LayersTest {
     eventLoop.runFor(600 * SECOND);
 
     assertThat(bucket.names()).isEqualTo(files);
+  }
+
+  @Test
+  void noLayerTakesAwayTheDeltasThatADeployIsStillToSearch() {
+    var _ = cluster.log.addBucket();
+    start(first);
+    add(first, 100);
+    DeployRequest deploy = new DeployRequest(SimulatedReleases.codeOf(1));
+    first.process().orElseThrow().post(worker -> worker.deploy(deploy, _ -> {}));
+    Snapshot reviewed = latest();
+
+    add(first, 160);
+    assertThat(notices).doesNotContain(LifecycleEvent.DEPLOYED);
+    assertThat(latest().keepsStateOf(reviewed)).isTrue();
+    add(first, 600);
+
+    assertThat(notices).contains(LifecycleEvent.DEPLOYED);
+    assertThat(latest().keepsStateOf(reviewed)).isFalse();
+  }
+
+  private void compareSlowly() {
+    cluster.spentMicros += 10 * SECOND;
   }
 
   private void start(SimulatedMachine machine) {

@@ -10,6 +10,7 @@ import baton.engine.state.Compressor;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Brings some partitions of a disk up to a snapshot, from the log, in steps of a few megabytes.
@@ -138,19 +139,15 @@ final class Restore {
     if (usesBase()) {
       needs.addAll(needsOf(StateIndexes.read(log, target.base().index()), fromBase));
     }
+    List<List<Need>> newestFirst = new ArrayList<>();
+    Consumer<SnapshotIndex> note =
+        index -> newestFirst.add(needsOf(index, lacking(index.number())));
     if (layered != null) {
-      for (SnapshotIndex layer : StateIndexes.layersAfter(log, oldestStartNumber(), layered)) {
-        needs.addAll(needsOf(layer, lacking(layer.number())));
-      }
+      StateIndexes.forEachLayerBackTo(log, oldestStartNumber(), layered, note);
     } else {
-      List<List<Need>> deltas = new ArrayList<>();
-      StateIndexes.forEachDeltaBackTo(
-          log,
-          oldestStartNumber(),
-          target,
-          delta -> deltas.add(needsOf(delta, lacking(delta.number()))));
-      deltas.reversed().forEach(needs::addAll);
+      StateIndexes.forEachDeltaBackTo(log, oldestStartNumber(), target, note);
     }
+    newestFirst.reversed().forEach(needs::addAll);
     return needs;
   }
 

@@ -43,11 +43,18 @@ public final class StateIndexes {
   /** The layers that have any delta after that number, oldest first. */
   public static List<SnapshotIndex> layersAfter(Log log, long number, Snapshot.Base base) {
     List<SnapshotIndex> layers = new ArrayList<>();
-    for (Snapshot.Base left = base; left.layers().isPresent() && left.lastNumber() > number; ) {
-      layers.add(read(log, left.lastIndex()));
-      left = layers.getLast().beneath().orElseThrow();
-    }
+    forEachLayerBackTo(log, number, base, layers::add);
     return layers.reversed();
+  }
+
+  /** Visits the same, newest first. Together they may list hundreds of thousands of parts. */
+  static void forEachLayerBackTo(
+      Log log, long number, Snapshot.Base base, Consumer<SnapshotIndex> visitor) {
+    for (Snapshot.Base left = base; left.layers().isPresent() && left.lastNumber() > number; ) {
+      SnapshotIndex layer = read(log, left.lastIndex());
+      visitor.accept(layer);
+      left = layer.beneath().orElseThrow();
+    }
   }
 
   /** Oldest first. */
@@ -81,9 +88,16 @@ public final class StateIndexes {
 
   /** The {@link SnapshotStamp#indexChecksum} of a snapshot whose delta only a layer still has. */
   static Optional<Integer> indexChecksumOf(Log log, long number, Snapshot.Base base) {
-    return layersAfter(log, number, base).stream()
-        .limit(1)
-        .flatMap(layer -> layer.deltaChecksums().stream().skip(layer.number() - number))
-        .findFirst();
+    List<Integer> found = new ArrayList<>();
+    forEachLayerBackTo(
+        log,
+        number,
+        base,
+        layer ->
+            layer.deltaChecksums().stream()
+                .skip(layer.number() - number)
+                .limit(1)
+                .forEach(found::add));
+    return found.stream().findFirst();
   }
 }
