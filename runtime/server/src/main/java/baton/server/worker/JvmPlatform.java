@@ -39,6 +39,12 @@ import org.slf4j.event.Level;
 final class JvmPlatform implements Platform {
   private static final Logger LOG = LoggerFactory.getLogger("baton.Worker");
 
+  /**
+   * The busiest host's thread bounds the cluster, so it and the encoders that it starts go before
+   * other threads. With fewer cores they could starve the engine. The gain is in journal page 523.
+   */
+  private static final int MIN_CORES_TO_PREFER = 4;
+
   private final EngineThread engine;
   private final BiConsumer<String, byte[]> sender;
   private final SecureRandom random = new SecureRandom();
@@ -83,6 +89,9 @@ final class JvmPlatform implements Platform {
       hostThreads.put(kind, newSerialExecutor(kind == HostKind.FAST ? "host" : "slow-host"));
     }
     hostThreads.get(HostKind.FAST).execute(hostTimes::attach);
+    if (!engine.isScratch() && Runtime.getRuntime().availableProcessors() >= MIN_CORES_TO_PREFER) {
+      hostThreads.get(HostKind.FAST).execute(ThreadPriority::raise);
+    }
     for (CodecThread thread : CodecThread.values()) {
       codecThreads.put(
           thread, newSerialExecutor(thread == CodecThread.DECODER ? "decoder" : "encoder"));
