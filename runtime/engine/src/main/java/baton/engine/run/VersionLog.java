@@ -6,8 +6,8 @@ import java.util.ArrayDeque;
 
 /**
  * The latest versions that one thread of a host has let out, so that a failover need not compute
- * them again. It keeps two epochs, since a snapshot holds all before those, or else as much as
- * fits.
+ * them again. It keeps at least two epochs, since a snapshot holds all before those, or else as
+ * much as fits.
  *
  * <p>One thread writes it, and another may read it once that has stopped. Its pages are used again,
  * so the garbage collector has nothing to copy.
@@ -92,10 +92,12 @@ public final class VersionLog {
     }
   }
 
+  /** An outdated page waits for its next use, unless it has not been needed for two more epochs. */
   private Page turnPage(int capacity, int epoch) {
     ByteWriter spare = null;
     while (!pages.isEmpty()
-        && (pages.getFirst().lastEpoch < epoch - 1 || bytes + capacity > maxBytes)) {
+        && (pages.getFirst().lastEpoch < epoch - (spare == null ? 1 : 3)
+            || bytes + capacity > maxBytes)) {
       Page oldest = pages.remove();
       lose(oldest.lastPosition);
       bytes -= oldest.capacity();
