@@ -6,7 +6,7 @@ At the peak of ten workers on 32 cores, the hot event's thread waited for a core
 
 ## The options
 
-These are single stages on six crowded cores, at 45,000 requests a second for one event.
+These are single stages on six crowded cores, at 45,000 requests a second for one event. [A patch](prototypes/switches-under-overload.patch) has their switches, and those of the pace.
 
 | | the host runs, and waits, % | |
 | --- | --- | --- |
