@@ -147,6 +147,14 @@ class HandWrittenFilesTest {
     Path file = write(text);
     var backup =
         Commands.run("backup", "--log", "127.0.0.1:1", "-o", folder, "--kafka-config", file);
+    var consume =
+        Commands.run(
+            "consume",
+            "Shop.topUps",
+            "--topic=t",
+            "--brokers=no-port",
+            "--url=http://127.0.0.1:1",
+            "--kafka-config=" + file);
     var logNode =
         Commands.run(
             "log",
@@ -156,6 +164,7 @@ class HandWrittenFilesTest {
             "--kafka-config=" + write(text.replace("security.", "security.inter.broker.")));
 
     assertThat(backup.errors()).hasLineCount(1).startsWith("baton: In " + file);
+    assertThat(consume.errors()).hasLineCount(1).startsWith("baton: In " + file);
     assertThat(logNode.errors()).hasLineCount(1).startsWith("baton: In " + file);
   }
 

@@ -44,7 +44,7 @@ public final class KafkaProperties {
   }
 
   /** No file means no settings. */
-  static Properties forClient(Path file) throws IOException {
+  public static Properties forClient(Path file) throws IOException {
     return file == null
         ? new Properties()
         : read(

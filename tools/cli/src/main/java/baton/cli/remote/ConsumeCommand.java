@@ -3,12 +3,11 @@ package baton.cli.remote;
 import baton.cli.consume.TopicFeeder;
 import baton.client.BatonClient;
 import baton.client.ClientSettings;
+import baton.command.KafkaProperties;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Properties;
@@ -113,12 +112,7 @@ public final class ConsumeCommand implements Callable<Integer> {
   }
 
   private Properties kafkaSettings() throws IOException {
-    Properties settings = new Properties();
-    if (kafkaConfig != null) {
-      try (Reader file = Files.newBufferedReader(kafkaConfig)) {
-        settings.load(file);
-      }
-    }
+    Properties settings = KafkaProperties.forClient(kafkaConfig);
     settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokers);
     return settings;
   }
