@@ -64,6 +64,20 @@ class WebhookRouteTest extends ServerFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"standard", "stripe", "github", "shopify"})
+  void aSignatureCoversAByteOrderMark(String kind) throws Exception {
+    set("Lobby.parsed", kind, "good");
+    long now = Instant.now().getEpochSecond();
+    String marked = "\uFEFF" + BODY;
+
+    assertThat(statusOf(marked, signed(kind, SECRET, now, BODY))).isEqualTo(401);
+    List<Submission> seen =
+        deliver(marked, signed(kind, SECRET, now, marked), 200, Status.UNKNOWN, Status.COMMITTED);
+    assertThat(CallBytes.textsIn(((Submission.Call) seen.getLast()).call(), 9))
+        .containsExactly("kind", "paid");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"standard", "stripe"})
   void anOldSignatureIsRefusedAndARepeatWithAnotherBodyIsTheSameWebhook(String kind)
       throws Exception {

@@ -96,6 +96,7 @@ public final class HttpExchange {
   private volatile byte[] body = NO_BODY;
   private int bodyLength;
   private boolean isPacked;
+  private boolean hadByteOrderMark;
   private boolean hasKeptBody;
   private boolean isParsing;
   private long heldBytes;
@@ -248,10 +249,16 @@ public final class HttpExchange {
     }
   }
 
+  /** Whether one came before the {@link #body}, which never has it. */
+  public boolean hadByteOrderMark() {
+    return hadByteOrderMark;
+  }
+
   private void handle() {
     requireAdmitted();
     int mark = BYTE_ORDER_MARK.length;
     if (bodyLength >= mark && Arrays.equals(body, 0, mark, BYTE_ORDER_MARK, 0, mark)) {
+      hadByteOrderMark = true;
       bodyLength -= mark;
       System.arraycopy(body, mark, body, 0, bodyLength);
     }
@@ -261,7 +268,7 @@ public final class HttpExchange {
   /**
    * Runs work that reads the body, and gives its result to {@code next} on the connection's thread.
    * A large body is read on another thread, so that it does not hold up other connections. The work
-   * may call only {@link #body}, {@link #bodyLength} and {@link #hold}.
+   * may only read the body and what was kept of the head, and call {@link #hold}.
    */
   public <T> void parse(Supplier<T> work, Consumer<T> next) {
     if (bodyLength <= MAX_INLINE_PARSE_BYTES) {

@@ -105,10 +105,11 @@ public final class WebhookRoute {
       throw Refusal.unavailable("this worker cannot read the webhook's secret");
     }
     String body = textOf(exchange);
+    String signed = exchange.hadByteOrderMark() ? "\uFEFF" + body : body;
     UnaryOperator<String> headers =
         name -> Objects.requireNonNullElse(exchange.keptHeader(name), "");
     Signature signature = Signature.named(source.signature());
-    if (secrets.stream().noneMatch(secret -> signature.isRight(headers, body, secret))) {
+    if (secrets.stream().noneMatch(secret -> signature.isRight(headers, signed, secret))) {
       throw new Refusal(Refusal.Kind.UNAUTHORIZED, "the signature is missing, wrong or too old");
     }
     return new Delivery(source, signature.deliveryOf(headers, body), body);
