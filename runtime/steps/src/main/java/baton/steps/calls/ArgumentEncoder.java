@@ -66,13 +66,18 @@ final class ArgumentEncoder {
   }
 
   private void byPosition(Endpoint endpoint) throws IOException {
+    boolean hasEnded = false;
     for (Member parameter : endpoint.parameters) {
-      if (json.nextToken() == JsonToken.END_ARRAY) {
+      hasEnded = hasEnded || json.nextToken() == JsonToken.END_ARRAY;
+      if (!hasEnded) {
+        member(parameter);
+      } else if (parameter.isOptional()) {
+        out.writeByte(CallBytes.NULL);
+      } else {
         throw BadCall.malformed("too few arguments for " + endpoint);
       }
-      member(parameter);
     }
-    if (json.nextToken() != JsonToken.END_ARRAY) {
+    if (!hasEnded && json.nextToken() != JsonToken.END_ARRAY) {
       throw BadCall.malformed("too many arguments for " + endpoint);
     }
   }
@@ -106,7 +111,10 @@ final class ArgumentEncoder {
       ends[member.rank] = out.size() - base;
     }
     for (int i = 0; i < members.length; i++) {
-      if (!given[i]
+      if (!given[i] && owner == null && members[i].isOptional()) {
+        starts[members[i].rank] = out.size() - base;
+        ends[members[i].rank] = out.writeByte(CallBytes.NULL).size() - base;
+      } else if (!given[i]
           && (owner == null || (owner.form == JsonKind.RECORD && !isNullable(members[i])))) {
         throw BadCall.malformed("'" + members[i].name() + "' is missing");
       }

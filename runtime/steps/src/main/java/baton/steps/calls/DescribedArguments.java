@@ -82,8 +82,17 @@ final class DescribedArguments extends Rebuilder {
     }
     in.skip(1);
     Description all = Description.parse(in.readString(), maxPartsOf(in.array()));
-    Source list = _ -> Part.of(PartKind.ARRAY, Object[].class, null, sources);
+    // A client with older classes describes none of the optional parameters that were added since.
+    int count = Math.min(sources.size(), all.elements().size());
+    Source list = _ -> Part.of(PartKind.ARRAY, Object[].class, null, sources.subList(0, count));
     arguments.addAll(Arrays.asList((Object[]) rebuild(list, all)));
+    for (Source rest : sources.subList(count, sources.size())) {
+      Part<Source> part = rest.open(null);
+      if (part.kind() != PartKind.OPTIONAL || !part.parts().isEmpty()) {
+        throw new NotAsSent("the description does not fit the JSON");
+      }
+      arguments.add(Optionals.of(part.type(), null));
+    }
     return arguments.toArray();
   }
 

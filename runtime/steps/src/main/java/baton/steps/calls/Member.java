@@ -39,6 +39,11 @@ public final class Member {
     return shape;
   }
 
+  /** A call may leave out such a parameter, which then is empty. */
+  public boolean isOptional() {
+    return shape.form == JsonKind.OPTIONAL;
+  }
+
   Object valueIn(Object owner) {
     try {
       return field.get(owner);

@@ -91,7 +91,7 @@ public final class Arguments {
     Parameter[] parameters = method.getParameters();
     Object[] values = new Object[parameters.length];
     for (int i = 0; i < values.length; i++) {
-      JsonNode node = given.isArray() ? given.get(i) : given.path(parameters[i].getName());
+      JsonNode node = given.isArray() ? given.path(i) : given.path(parameters[i].getName());
       JavaType type =
           types.within(
               types.of(owner), method.getDeclaringClass(), parameters[i].getParameterizedType());

@@ -3,6 +3,7 @@ package baton.server.http.admin;
 import baton.server.http.exchange.CallRights;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
+import baton.steps.calls.Member;
 import baton.steps.calls.Shape;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -88,6 +89,10 @@ final class OpenApi {
     return "/v1/call/" + endpoint.owner().getSimpleName() + target + endpoint.method().getName();
   }
 
+  private static List<Member> requiredOf(Endpoint endpoint) {
+    return endpoint.parameters().stream().filter(each -> !each.isOptional()).toList();
+  }
+
   private static void fill(ObjectNode operation, List<Endpoint> overloads, Schemas schemas) {
     Endpoint first = overloads.getFirst();
     String className = first.owner().getSimpleName();
@@ -110,7 +115,7 @@ final class OpenApi {
     }
     setSchema(
         operation.putObject("requestBody").put("required", true),
-        anyOf(overloads, each -> schemas.object(each.parameters(), each.parameters())));
+        anyOf(overloads, each -> schemas.object(each.parameters(), requiredOf(each))));
 
     ObjectNode committed = operation.objectNode();
     ObjectNode result =
