@@ -1,6 +1,8 @@
 package baton.client;
 
+import baton.Run;
 import java.net.http.HttpClient;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -69,14 +71,25 @@ public final class BatonClient implements AutoCloseable {
 
   /** Follows the result of a read-only workflow. It connects when it is first asked for one. */
   public synchronized <R> ResultWatch<R> watch(Call<R> read) {
-    if (isClosed) {
-      throw new IllegalStateException("the client is closed");
-    } else if (watchHttp == null) {
-      watchHttp = settings.newHttpClient();
-    }
-    ResultWatch<R> watch = new ResultWatch<>(read, settings, watchHttp, watches::remove);
+    ResultWatch<R> watch = new ResultWatch<>(read, settings, watchHttp(), watches::remove);
     watches.add(watch);
     return watch;
+  }
+
+  /** A run's present state. It fails as {@link #awaitEnd} does. */
+  public <R> RunState<R> stateOf(Run<R> run) throws InterruptedException {
+    return awaitEnd(run, Duration.ZERO);
+  }
+
+  /**
+   * A run's state once it has ended, or else after that time. A signed-in user names the run by
+   * their own ID for the request that made it.
+   *
+   * @throws Rejected if there is no such run, or the token may not read it
+   * @throws Unreachable if no worker has answered for as long as the client's deadline
+   */
+  public <R> RunState<R> awaitEnd(Run<R> run, Duration patience) throws InterruptedException {
+    return new RunPoller<>(run, settings, this::watchHttp).await(patience);
   }
 
   /** Closes its watches, and waits for the calls in flight to end. */
@@ -90,6 +103,15 @@ public final class BatonClient implements AutoCloseable {
       CallDispatcher.closeSoon(watchHttp);
       room.release(MAX_UNANSWERED);
     }
+  }
+
+  private synchronized HttpClient watchHttp() {
+    if (isClosed) {
+      throw new IllegalStateException("the client is closed");
+    } else if (watchHttp == null) {
+      watchHttp = settings.newHttpClient();
+    }
+    return watchHttp;
   }
 
   private CompletableFuture<Reply> deliver(Call<?> call) {

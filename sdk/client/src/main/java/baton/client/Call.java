@@ -175,7 +175,7 @@ public final class Call<R> {
             description.isEmpty() ? "" : "&description=" + escape(description));
   }
 
-  private static String escape(String text) {
+  static String escape(String text) {
     if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
       throw new IllegalArgumentException("a URL cannot hold half of a surrogate pair");
     }

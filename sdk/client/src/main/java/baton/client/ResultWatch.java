@@ -62,7 +62,7 @@ public final class ResultWatch<R> implements AutoCloseable {
         retries = retries == null ? new RetrySchedule(settings.deadline) : retries;
         long waitMillis = retries.nextWaitMillis();
         if (waitMillis < 0) {
-          throw new Unreachable(broken.getMessage());
+          throw new Unreachable("the watch", broken.getMessage());
         }
         Thread.sleep(waitMillis);
       }

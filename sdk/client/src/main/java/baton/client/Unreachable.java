@@ -1,8 +1,8 @@
 package baton.client;
 
-/** No worker served a watch before the deadline. Asking for its next result tries again. */
+/** No worker served a watch, or a run's state, before the deadline. Asking again tries anew. */
 public final class Unreachable extends RuntimeException {
-  Unreachable(String lastProblem) {
-    super("no worker serves the watch: " + lastProblem);
+  Unreachable(String what, String lastProblem) {
+    super("no worker serves " + what + ": " + lastProblem);
   }
 }

@@ -41,6 +41,7 @@ final class FakeWorker implements AutoCloseable {
     server.createContext("/v1/batch", this::handle);
     server.createContext("/v1/requests", this::lookUp);
     server.createContext("/v1/watch", this::watch);
+    server.createContext("/v1/runs", this::watch);
     server.start();
   }
 

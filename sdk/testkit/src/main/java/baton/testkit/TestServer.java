@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,11 +30,13 @@ import java.util.stream.IntStream;
 
 /**
  * Lets a {@code BatonClient} call a testkit, so that code which uses the client can be tested with
- * no cluster. It serves only {@code POST /v1/batch}, on a free port of the loopback address. As on
- * a cluster, a repeated request ID gets the first reply.
+ * no cluster. It serves only batches and runs' states, on a free port of the loopback address. As
+ * on a cluster, a repeated request ID gets the first reply.
  */
 public final class TestServer implements AutoCloseable {
   private record Answered(byte[] identity, ObjectNode reply) {}
+
+  private static final String RUNS = "/v1/runs/";
 
   private final Testkit testkit;
   private final HttpServer server;
@@ -47,6 +51,7 @@ public final class TestServer implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     server.createContext("/v1/batch", this::serve);
+    server.createContext(RUNS, this::serveRun);
     server.start();
   }
 
@@ -71,14 +76,48 @@ public final class TestServer implements AutoCloseable {
     try (exchange) {
       String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
       ArrayNode replies = Json.NODES.arrayNode();
-      String header = exchange.getRequestHeaders().getFirst("Authorization");
-      Caller user = header == null ? null : usersByHeader.get(header);
+      Caller user = userOf(exchange);
       Json.parse(body).forEach(entry -> replies.add(replyTo(entry, user)));
-      byte[] bytes = replies.toString().getBytes(StandardCharsets.UTF_8);
-      exchange.getResponseHeaders().set("Content-Type", "application/json");
-      exchange.sendResponseHeaders(200, bytes.length);
-      exchange.getResponseBody().write(bytes);
+      respond(exchange, 200, replies);
     }
+  }
+
+  /** It takes the form that the client sends, {@code Class/?key=KEY&wait=S}, and never waits. */
+  private void serveRun(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      URI uri = exchange.getRequestURI();
+      String key =
+          URLDecoder.decode(uri.getRawQuery().split("[=&]", -1)[1], StandardCharsets.UTF_8);
+      String run = uri.getPath().substring(RUNS.length()) + storedId(key, userOf(exchange));
+      ObjectNode state = stateOf(run);
+      respond(exchange, state.has("state") ? 200 : 404, state);
+    }
+  }
+
+  private ObjectNode stateOf(String run) {
+    synchronized (testkit) {
+      try {
+        Reply reply = testkit.status(run);
+        return reply.committed()
+            ? ((ObjectNode) reply.result()).put("asOf", testkit.position())
+            : rejected(null, "unknown", "there is no " + BadCall.quote(run));
+      } catch (BadCall | IllegalArgumentException mistake) {
+        return rejected(null, "unknown", mistake.getMessage());
+      }
+    }
+  }
+
+  /** Null unless it has a user's token. */
+  private Caller userOf(HttpExchange exchange) {
+    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    return header == null ? null : usersByHeader.get(header);
+  }
+
+  private static void respond(HttpExchange exchange, int status, JsonNode json) throws IOException {
+    byte[] bytes = json.toString().getBytes(StandardCharsets.UTF_8);
+    exchange.getResponseHeaders().set("Content-Type", "application/json");
+    exchange.sendResponseHeaders(status, bytes.length);
+    exchange.getResponseBody().write(bytes);
   }
 
   /** The user may be null. */
