@@ -66,3 +66,8 @@ Its gain in a whole failover was not timed by itself. A leader's own death still
 | shorter legs on 16 machines | not tried | A turn there is 4 ms, since a message costs the tunnel 140 µs, and the tunnel already takes most of a core. [Shorter turns were slower](256-where-a-sale-waits.md#our-wrong-guesses), so it takes fewer messages, and not another pace |
 
 Several manifests in flight would save the hand-over between two appends, about a millisecond, since a broker serves one request of a connection at a time. Sending to only two spools would save the leader a quarter of its bytes, and give up the quicker two of three.
+
+## A log node's memory
+
+It had been seen to rise by 3 MB a minute, which [page 75](75-smaller-stores.md) took for promoted garbage in a heap that is touched only slowly. To test that, three nodes ran with the whole heap touched at the start (`-Xms1g -XX:+AlwaysPreTouch`), at 4,000 sales a second.
+Their memory beyond the heap was 177 to 179 MB after a minute, 190 to 196 after five, and 191 to 198 after ten. So what grew was the heap, which ends at 1 GB, and a node needs about 1.25 GB beside its page cache. That is one short run at a low rate, and nothing was changed.
