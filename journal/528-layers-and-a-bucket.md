@@ -62,6 +62,15 @@ The command above, once: two workers, three log nodes, SeaweedFS and the driver 
 
 So layers and the log do not grow with the history. **The restart missed its target of twice as long.** An earlier run of 30 and 300 s gave 8.8 and 11.7 s, where starting the JVM hides the store. The log node's disk is mostly Kafka's open segments of 64 MB.
 
+**What layers cost.** The same cluster ran `baton bench` at 10,000 a second for 32 s, in turn without a bucket and with one, with a layer every 8 s. Without one it wrote no layer and no base. Every audit passed.
+
+| three runs each | in the log | with a bucket |
+| --- | --- | --- |
+| CPU of the workers' jobs, µs a sale | 35.9, 39.3, 40.8 | 43.9, 43.9, 43.9 |
+| p99 of the hot event, ms | 78, 45, 38 | 59, 67, 73 |
+
+The host's load fell from 130 to 50 meanwhile, and SeaweedFS shared the four cores. So a layer takes 3 to 8 µs a sale, and its effect on the p99 still needs a quiet host.
+
 Fifteen planted bugs are each caught within 100 seeds.
 
 ## What stands in the way
