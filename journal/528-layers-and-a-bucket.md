@@ -71,7 +71,7 @@ So layers and the log do not grow with the history. **The restart missed its tar
 
 The host's load fell from 130 to 50 meanwhile, and SeaweedFS shared the four cores. So a layer takes 3 to 8 µs a sale, and its effect on the p99 still needs a quiet host.
 
-Fifteen planted bugs are each caught within 100 seeds.
+Fifteen planted bugs were each caught, the latest at seeds 46, 64 and 92. Any change of timing draws those anew, so the test's limit was raised from 400 seeds to 1,000. None has needed that.
 
 ## What stands in the way
 
@@ -80,4 +80,5 @@ Fifteen planted bugs are each caught within 100 seeds.
 - No layer is written during a base, so the log then keeps the deltas of that time.
 - `baton sync` and the feed after a deploy need `keepFeedSeconds` if reading the state takes longer than deltas last.
 - Only a read notices a lost old file, or the next base replaces it. Nothing scrubs the bucket.
+- **Lists, exports and backups read a bucket one part at a time.** With about 50 small layers on an overloaded host, a list got no answer within 20 s in twelve tries. They should read a file's parts together, as a restore does.
 - A real service's latency was not tried. A restore has four requests in flight.
