@@ -92,6 +92,26 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [510. Where the time goes on sixteen machines](510-where-the-time-goes-on-sixteen-machines.md)
 - [511. Storage was left alone](511-storage-was-left-alone.md)
 - [512. Tests of real processes wait for the cores](512-tests-wait-for-the-cores.md)
+- [513. Spools become the default](513-spools-become-the-default.md)
+- [514. The commit, once spools are the default](514-the-commit-after-spools.md)
+- [517. A failover, stage by stage](517-a-failover-stage-by-stage.md)
+- [518. Survivors keep their work](518-survivors-keep-their-work.md)
+- [521. A busy host is a pipeline](521-a-busy-host-is-a-pipeline.md)
+- [522. The admission window swung](522-the-window-swung.md)
+- [523. The hot thread goes first](523-the-hot-thread-goes-first.md)
+- [524. Long turns under a backlog](524-long-turns-under-a-backlog.md)
+- [528. 528. Layers, and bases in a bucket](528-layers-and-a-bucket.md)
+- [532. 532. Placement that callers cannot steer](532-a-partitioner.md)
+- [533. 533. Fewer reads of a store that is larger than memory](533-stores-larger-than-memory.md)
+- [534. 534. One command for a large machine](534-a-large-machine.md)
+- [538. How does the state reach SQL?](538-a-copy-in-postgresql.md)
+- [539. How do Kafka's records come in, once and in order?](539-records-from-kafka.md)
+- [541. Real providers](541-real-providers.md)
+- [542. A trace follows a run](542-a-trace-follows-a-run.md)
+- [550. Stolen time, and the opening at full size](550-stolen-time.md)
+- [551. A thousand workers](551-a-thousand-workers.md)
+- [552. A billion objects](552-a-billion-objects.md)
+- [553. Sixteen machines again](553-sixteen-machines-again.md)
 
 What these changes came to is in [the results](results/wrong-answers-0.4.0.md).
 
