@@ -1,4 +1,4 @@
-# 528. Layers, and bases in a bucket
+# Layers, and bases in a bucket
 
 ```sh
 bin/baton simulate faults --layers --pending --seeds 400

@@ -1,4 +1,4 @@
-# 532. Placement that callers cannot steer
+# Placement that callers cannot steer
 
 ## The problem
 

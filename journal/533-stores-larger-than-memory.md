@@ -1,4 +1,4 @@
-# 533. Fewer reads of a store that is larger than memory
+# Fewer reads of a store that is larger than memory
 
 ```sh
 sync; sudo benchmarks/page_out.py DIR 32    # beside transfers between random accounts

@@ -1,4 +1,4 @@
-# 534. One command for a large machine
+# One command for a large machine
 
 ```sh
 benchmarks/processes.sh 8 0 --scale 0.05 --bulk 100 --rate 213000,450000 --seconds 15

@@ -32,7 +32,7 @@ At 94,000 each worker read 25,000 pages and 140 MB a second, which is 4.2 pages 
 
 | | took |
 | --- | --- |
-| a lost disk, at 94,000 a second | 1.0 s until the first answer, a longest wait of 4.7 s, and about 6 minutes until the last change of generation |
+| a lost disk, at 94,000 a second | 1.0 s until the first answer, and the worst second's p99 was 4.7 s. Seven minutes later its replacement held about a quarter of its share, to judge by the time that its store took to open |
 | a restart of all workers, with nothing cached | 43 s, of which opening the stores took 28 to 41. The noisy one took 54 for that, and was not ready within 175 s |
 | a backup | **Not finished.** It copied 1.95 GB in 239 s, of a log of 15 GB, so it would take about half an hour |
 | a restore | not run |

@@ -23,11 +23,11 @@ bin/baton bench --urls ... --bulk 100 --opening --scale 1 --in-flight 200000 --r
 | the next 30 s | 201,053 | 64 and 189; 215 for others | 105 and 266 | 100 | 23% computing, 21% kernel, 5% stolen, 50% idle |
 | 600,000 offered | 394,780, at 59 µs without the log | | 299,661 | 600,000 | 33% computing, 20% kernel, 44% idle |
 | alone | | 13; 22 for others | 17 and 24 | | |
-| the hot host is killed | nothing for 0.9 s | a longest wait of about 4.1 s | | 1 s | |
+| the hot host is killed | nothing for 0.9 s | the worst second's p99 was 4.1 s | | 1 s | |
 
 ## The answers
 
-1. **The rehearsal still does not end, but it is far enough.** The loading left it 46 s, in which three rests ended and interrupted it. The first second sold 75,000, and the second 265,000.
+1. **The rehearsal still does not end, but it is far enough.** The loading left it 46 s, in which rests changed the generation three times. The first second sold 75,000, and the second 265,000.
 2. **A sale waits for turns.** Travel takes 21 ms and positions 8, where the round trips need 2 each, and a commit now takes only 7.5. Turns of 4 ms suit the tunnels, which take most of the kernel's share.
    The one worker that lost 38% answered its calls 11 ms later than the others, and was not found slow until the audit.
 3. **The hot host's machine bounds the peak.** It is 18% idle, its host's thread takes 0.79 cores, its encoders 0.57, and it sends 99 MB/s. That is 6.2 µs and 0.8 kB for each hot sale.

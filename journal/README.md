@@ -100,10 +100,10 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [522. The admission window swung](522-the-window-swung.md)
 - [523. The hot thread goes first](523-the-hot-thread-goes-first.md)
 - [524. Long turns under a backlog](524-long-turns-under-a-backlog.md)
-- [528. 528. Layers, and bases in a bucket](528-layers-and-a-bucket.md)
-- [532. 532. Placement that callers cannot steer](532-a-partitioner.md)
-- [533. 533. Fewer reads of a store that is larger than memory](533-stores-larger-than-memory.md)
-- [534. 534. One command for a large machine](534-a-large-machine.md)
+- [528. Layers, and bases in a bucket](528-layers-and-a-bucket.md)
+- [532. Placement that callers cannot steer](532-a-partitioner.md)
+- [533. Fewer reads of a store that is larger than memory](533-stores-larger-than-memory.md)
+- [534. One command for a large machine](534-a-large-machine.md)
 - [538. How does the state reach SQL?](538-a-copy-in-postgresql.md)
 - [539. How do Kafka's records come in, once and in order?](539-records-from-kafka.md)
 - [541. Real providers](541-real-providers.md)
