@@ -47,6 +47,7 @@ class BucketBasesTest {
       String log = cluster.log();
       moveUntilMore("layer committed", 3, nodes);
       run("backup", "--log", log, "-o", backup);
+      long earlierLayerCount = layerCountIn(backup);
       assertThat(Commands.run("export", "--log", log, "-o", folder.resolve("refused")).errors())
           .contains("--bucket");
 
@@ -62,10 +63,11 @@ class BucketBasesTest {
       bank.audit();
       run("export", "--log", log, "-o", folder.resolve("export"));
       assertThat(Files.readAllLines(folder.resolve("export/Account.jsonl"))).hasSize(200);
-      run("backup", "--log", log, "-o", backup);
-      try (Stream<Path> files = Files.list(backup)) {
-        assertThat(files).anyMatch(file -> file.getFileName().toString().startsWith("layer-"));
-      }
+      // A new base may replace the layers at any time, though ever more rarely as the state grows.
+      do {
+        moveUntilMore("layer committed", 3, nodes);
+        run("backup", "--log", log, "-o", backup);
+      } while (layerCountIn(backup) == earlierLayerCount);
 
       Set<String> beforeTheRestore = bucket.sizes().keySet();
       run("restore", backup, "--log", log, "--topic", "copy");
@@ -100,6 +102,12 @@ class BucketBasesTest {
           bank.moveSome();
           return countOf(text, nodes) >= wanted;
         });
+  }
+
+  private static long layerCountIn(Path backup) throws IOException {
+    try (Stream<Path> files = Files.list(backup)) {
+      return files.filter(file -> file.getFileName().toString().startsWith("layer-")).count();
+    }
   }
 
   private static long countOf(String text, Path nodes) throws IOException {
