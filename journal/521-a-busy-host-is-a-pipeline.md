@@ -5,7 +5,7 @@ bin/baton bench --workers 10 --scale 0.05 --bulk 100 --in-flight 100000 --warmup
 bin/baton bench --workers 3 --scale 0.015 --bulk 100 --in-flight 30000 --profile all-hot --rate 90000,200000 --seconds 2,10
 ```
 
-The aim was twice the peak of 0.3.1, at 35 µs a sale. **It is missed, and this change alone did not raise the peak.** What did is on [page 524](524-long-turns-under-a-backlog.md).
+The aim was twice the peak of 0.3.1, at 35 µs a sale. **It is missed, and this change alone did not raise the peak.** What little did is on [page 524](524-long-turns-under-a-backlog.md).
 
 ## The problem
 

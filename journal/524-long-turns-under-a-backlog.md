@@ -39,3 +39,15 @@ That host tells every worker so each 50 ms, and turns then take up to 6 ms. If t
 Turns of 8 ms would bring four hops past a standing batch's deadline of 30. The gap between seals is as it was, since a host gets new requests only once in a turn.
 
 Requests that avoid that host wait some tens of milliseconds longer meanwhile. The message needs cluster version 17. The fault simulator's hosts take no time, and so never send it. Nor has it run on separate machines, where turns go from 4 ms to 6.
+
+## The result
+
+The whole of 0026f5a33, with [the preferred thread](523-the-hot-thread-goes-first.md), ran in turn with 0.3.1 on 32 cores.
+
+| pair | 0.3.1: sold a second, and µs a sale | 0026f5a33 |
+| --- | --- | --- |
+| first, disturbed | 305,000 and 78.2 | 336,000 and 66.8 |
+| second | 337,000 and 69.3 | 354,000 and 63.4 |
+| third | 363,000 and 64.1 | 359,000 and 63.0 |
+
+**So the peak is a twentieth above that of 0.3.1, which is within the spread of these runs.** The stages above suggested far more. They began from a build below 0.3.1, and their JIT was still settling.
