@@ -31,7 +31,7 @@ Its seed was 258492311682524, and its workers were warm after 57 to 68 s. Over t
 bin/baton bench --workers 10 --scale 0.05 --bulk 100 --in-flight 100000 --warmup 25 --rate 213000,213000,100,450000 --seconds 3,8,4,10
 ```
 
-Stages lasted 4 to 15 s, and the warm-up 25 or 30. It stood in for the rehearsal, which was off. The JIT still took 2 to 9 µs of each sale. "By majority" is `commitByMajority=true`, which is not the default.
+Stages lasted 4 to 15 s, and the warm-up 25 or 30. It stood in for the rehearsal, which was off. The JIT still took 2 to 9 µs of each sale. "By majority" is `commitByMajority=true`, which was not yet the default.
 
 | host | build | waited | 213,000: hot | cold | µs | lone p50: hot, cold | peak, thousands | µs |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -87,6 +87,27 @@ Each is one stage of 6 to 12 s at 213,000, with each second's p99.
 
 Eight workers of af130b7f, with a peak of 290,000, sold 288,788 a second in a flood of 1,750,000. Refusals took a median of 2.7 ms and a p99 of 197, and those who were served 512 and 1,368. A buyer was overtaken by 2.6 s.
 Single calls over HTTP/2, at 9d0a6d0d by majority, sold 151,000 a second at a p99 of 93 ms hot and 75 cold, and 209,000 at 279 and 177.
+
+## 0026f5a3 in turn with 0.3.1
+
+```sh
+bin/baton bench --workers 10 --scale 0.05 --bulk 100 --in-flight 100000 --warmup 30 --worker-flag=--set=rehearsalSeconds=0 \
+  --rate 213000,213000,100,480000 --seconds 3,10,3,7      # for 0.3.1, --baton DIR in place of the worker's flag
+```
+
+One driver timed both, as root, with the collectors' logs on. The first stage only lets the warm-up's backlog go. The peak is offered more than it can serve, and the driver gives up on what it has not sent in time.
+
+| build | seed | waited | 213,000: hot | cold | µs, and the JIT's part | lone p50: hot, cold | lone p99 | peak, thousands | µs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.3.1 | 118988505806271 | 24 | 73, 153 | 73, 153 | 97.2, 8.5 | 9.0, 13.0 | 20, 32 | 305 | 78.2 |
+| 0026f5a3 | 149363014413202 | 26 | 29, 54 | 29, 53 | 91.1, 3.6 | 4.6, 7.3 | 9.8, 14.3 | 336 | 66.8 |
+| 0.3.1 | 273030286607429 | 1 | 64, 96 | 64, 96 | 85.4, 6.2 | 8.3, 11.2 | 16, 22 | 337 | 69.3 |
+| 0026f5a3 | 220399106982805 | 3 | 25, 46 | 24, 42 | 86.3, 3.1 | 3.9, 6.7 | 12.5, 12.1 | 354 | 63.4 |
+| 0.3.1 | 88305014234288 | 2 | 64, 99 | 64, 99 | 85.3, 7.1 | 7.8, 11.2 | 21, 30 | 363 | 64.1 |
+| 0026f5a3 | 199227358492697 | 3 | 28, 116 | 26, 115 | 84.0, 3.1 | 4.2, 7.1 | 78, 65 | 359 | 63.0 |
+
+The last run's high p99s are unexplained: no time was stolen, and no worker paused for over 22 ms in the stage at 213,000. A later stage of it had 58 and 47.
+Six earlier runs of the same comparison were lost to a mistake in the script that summed them up.
 
 ## Not measured
 
