@@ -42,6 +42,8 @@ class SchedulerCampaignTest {
                 counter ->
                     counter != SchedulerCounter.IMPOSED_ABORTS) // The serial run has no such limit.
             .filter(counter -> counter != SchedulerCounter.OVERSIZED_REQUESTS)
+            // This simulator has no disk. FaultCampaignTest requires that path.
+            .filter(counter -> counter != SchedulerCounter.COLD_ASKS)
             .map(SchedulerCounter::metricName);
     // The rarest paths usually meet about fifteen crashes in the short campaign.
     assertThat(Stream.concat(paths, Stream.of("snapshots")))
