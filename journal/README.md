@@ -108,6 +108,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [539. How do Kafka's records come in, once and in order?](539-records-from-kafka.md)
 - [541. Real providers](541-real-providers.md)
 - [542. A trace follows a run](542-a-trace-follows-a-run.md)
+- [544. Where the time goes in 0.4.0, on one host](544-where-the-time-goes-in-0.4.0.md)
 - [550. Stolen time, and the opening at full size](550-stolen-time.md)
 - [551. A thousand workers](551-a-thousand-workers.md)
 - [552. A billion objects](552-a-billion-objects.md)
