@@ -1,6 +1,6 @@
 # What 0.4.0 promises
 
-This goes on from the recording check's list of 350 promises, which is frozen at 0.3.0. It was written from the manual and the changelog of 035bbf24 alone, by a model that wrote none of the code. Another added P396 to P414 from the manual of 61a31da4, and brought P358, P367, P369 and P379 up to it.
+This goes on from the recording check's list of 350 promises, which is frozen at 0.3.0. It was written from the manual and the changelog of 035bbf24 alone, by a model that wrote none of the code. Another added P396 to P414 from the manual of 61a31da4, and brought P358, P367, P369 and P379 up to it. A third added P415 to P445 from the manual of 8ed9a255.
 It says what is written, and not what the code does. A name with a judge in [the check](../../460-checking-migrations-and-the-upgrade.md) is marked *judged*.
 
 ## Deploys
@@ -121,9 +121,9 @@ It says what is written, and not what the code does. A name with a judge in [the
 
 | | name | promise | source |
 | --- | --- | --- | --- |
-| P410 | majority-quick | With `commitByMajority`, a reply waits only for the quickest two log nodes, which have synced it. Every other promise holds with it. *Judged* by the older promises, with `--set`. | running.md |
+| P410 | majority-quick | A reply waits only for the quickest two log nodes, which have synced it. Every other promise holds with that. *Judged* by the older promises. | running.md |
 | P411 | majority-takeover | A new leader needs the spools of two log nodes that have not just restarted, or else of all three. | running.md, guarantees.md |
-| P412 | majority-optional | Before version 17, or without Baton's own log nodes, commits wait as without it. Restarting the workers without it turns it off. | running.md |
+| P412 | majority-optional | Before version 17, or without Baton's own log nodes, commits wait as without it. Restarting the workers with `commitByMajority=false` turns it off. | running.md |
 | P413 | majority-purged | `baton purge` empties the spools, and names a log node that is down and has one. `baton delete-topic` deletes them with their log. | running.md, data.md |
 
 ## Migrations of collections
@@ -131,6 +131,67 @@ It says what is written, and not what the code does. A name with a judge in [the
 | | name | promise | source |
 | --- | --- | --- | --- |
 | P414 | migrate-order | A deploy is refused if a sorted collection would be out of order, also one that a migration takes. | deploys.md |
+
+## Replacing log disks
+
+| | name | promise | source |
+| --- | --- | --- | --- |
+| P415 | majority-disks | A starting log node adds what its peers' spools hold to its own before it catches up. So disks can be replaced one at a time, with or without a worker, and nothing acknowledged is lost. *Judged* by the older promises, in the plan `spools`. | running.md, recovery.md |
+
+## Bases, layers and a bucket
+
+| | name | promise | source |
+| --- | --- | --- | --- |
+| P416 | layers-whole | A base, its layers and the later deltas give the whole state, on empty disks or old ones. An old disk reads only the layers since, unless a base has come between. *Judged* by the older promises and by `layers.py`. | bases.md |
+| P417 | bucket-holds | With a bucket, the log keeps the changes of one to three `layerMillis`, and those that come while a base is written. The bucket has the rest. | bases.md, settings.md |
+| P418 | bucket-begin | Once every worker has the flags, a base moves the state to the bucket. A worker without them then refuses to start. A restore without them puts all of the state in the log. | bases.md |
+| P419 | bucket-down | While the bucket is down, requests go on, workers with their disks restart, and the log keeps its deltas. A partition that no worker has waits. | bases.md |
+| P420 | bucket-damage | A missing or damaged file is named, and never taken for empty. While the workers have their disks, a purge replaces every file. | bases.md |
+| P421 | bucket-wrong | While a worker has another bucket, the leader names the file that it lacks, and commits no base or layer. | bases.md |
+| P422 | bucket-deletes | No file is overwritten. Even a deposed leader deletes only bases that a committed snapshot has given up, and no cluster deletes another's files under a shared prefix. | bases.md |
+| P423 | bucket-purge | When a purge ends, the bucket has no value that was replaced before it began. It names the files of other clusters. | data.md, bases.md |
+| P424 | layers-backup | A backup that has fallen behind the deltas copies the layers since. It restores every position that it prints, but none within a layer. *Judged* by `layers.py`. | bases.md, data.md |
+| P425 | layers-export | An export whose log is trimmed meanwhile moves on, and still holds every entity at the one mark that it prints. *Judged* by `layers.py`. | data.md |
+
+## Failovers and large machines
+
+| | name | promise | source |
+| --- | --- | --- | --- |
+| P426 | replay-from-cut | Standbys replay only the requests since the last snapshot was begun. The result is still that of the serial run. *Judged* by the older promises, in the plan `failovers`. | guarantees.md |
+| P427 | processes | Each process of `--processes` is a worker like any other, with its standbys on other machines. One that fails starts again, SIGTERM has all leave, and killing the command kills all. A folder of one worker goes on as process 0. | running.md |
+| P428 | id-filters | Filters of request IDs take at most an eighth of the heap's size beside it. Retries still get their first replies. | running.md, guarantees.md |
+
+## Signed-in users
+
+| | name | promise | source |
+| --- | --- | --- | --- |
+| P429 | user-marked | A signed-in user can call only the marked workflows. To that user no other exists. | guarantees.md, security.md |
+| P430 | user-apart | A user can neither see nor use up another's request IDs, runs or watches. A retry with a newer token gets the first reply. | guarantees.md, security.md |
+| P431 | user-token | A token needs a public-key signature, the issuer, the audience, a subject and an end, within 30 s. A watch ends with its token. | security.md |
+| P432 | user-keys | An unknown key gets a 503, and is read within seconds. Known keys count while the issuer is down, also after a restart. | security.md |
+| P433 | user-caller | `Request.caller()` is logged and erased as arguments are. It throws under a call token, and in a wake, an answer or a run. | security.md |
+
+## Providers
+
+| | name | promise | source |
+| --- | --- | --- | --- |
+| P434 | receiver-set | `baton effect set` replaces all that the class had, restarts nothing, and pauses requests as briefly as a deploy. Rates hold across it. | timers-and-effects.md |
+| P435 | receiver-secrets | No secret from a file enters the log. A restored cluster has no receivers or webhooks, and a copied folder uses none. | guarantees.md, timers-and-effects.md |
+| P436 | effect-host | An effect goes only to its receiver's host. A user's text cannot change the host or the rest of the path. | guarantees.md, timers-and-effects.md |
+| P437 | webhook-signed | A webhook runs only with a right signature that has not run out, and otherwise gets a 401. | guarantees.md, timers-and-effects.md |
+| P438 | webhook-once | A webhook commits at most once under its name, and its reply never expires. After an abort its next delivery runs anew, up to 100 times. | guarantees.md, timers-and-effects.md |
+
+## History, SQL and Kafka
+
+| | name | promise | source |
+| --- | --- | --- | --- |
+| P439 | history-whole | A history has every request that changed the entity from the position that it names on, and nothing that was purged. If a run differs from the log's digests, it stops with an error. | history.md |
+| P440 | replay-same | A replay gives the request's first result, on the state that it saw. Neither command changes anything or sends an effect. | history.md |
+| P441 | history-allowance | A worker answers one history at a time, within its allowance of time and memory, and otherwise gives a 409. | history.md |
+| P442 | sync-one-position | All tables hold the state at the position in `sync_position`, through kills of the sync, the database or the cluster, and through deletions and deploys. | sql.md |
+| P443 | sync-yours | The user's indexes, views and grants stay. Of two syncs on one schema the earlier stops, and another cluster's copy is refused without `--replace`. | sql.md |
+| P444 | consume-once | Each committed record runs exactly once, in its partition's order, through kills, beside a second process and after a restore. | kafka.md |
+| P445 | consume-failed | A record that fails has no effect and is listed, and its partition goes on. Dropped records and a topic made anew stop the command. | kafka.md |
 
 ## What has become weaker since 0.3.1
 
@@ -142,7 +203,9 @@ These follow from this release's changes:
 - **P87.** After a deploy, the feed may repeat its last line, so an entity can have two equal lines between two marks.
 - **P26.** A reused ID gets the first reply, and no 409, if two calls differ only in their descriptions.
 - **A frozen worker** is replaced after 2 s, and not 0.8 s, if it had announced a collection (P405).
-- **With `commitByMajority`,** the log also waits for an operator if the leader dies while one log node is down and another has just restarted (P411).
+- **A new commit may be on two log disks only,** for about 50 ms, or after a crash of all workers until one starts (P415).
+- **With a bucket,** the log nodes no longer have all of the data, and the bucket must be as safe as they are (P417).
+- **By default** the log now also waits for an operator if the leader dies while one log node is down and another has just restarted (P411).
 - **P158.** HTTP/2 by upgrade is off by default.
 - **One disk of another log** now keeps all nodes from starting where there is no pin, and a disk that is over 512 elections old stays out. So the log waits for an operator in more cases (P147, P9).
 
