@@ -1,6 +1,6 @@
 # What 0.4.0 promises
 
-This goes on from the recording check's list of 350 promises, which is frozen at 0.3.0. It was written from the manual and the changelog of 035bbf24 alone, by a model that wrote none of the code. Another added P396 to P414 from the manual of 61a31da4, and brought P358, P367, P369 and P379 up to it. A third added P415 to P445 from the manual of 8ed9a255.
+This goes on from the recording check's list of 350 promises, which is frozen at 0.3.0. It was written from the manual and the changelog of 035bbf24 alone, by a model that wrote none of the code. Another added P396 to P414 from the manual of 61a31da4, and brought P358, P367, P369 and P379 up to it. A third added P415 to P445 from the manual of 0026f5a3.
 It says what is written, and not what the code does. A name with a judge in [the check](../../460-checking-migrations-and-the-upgrade.md) is marked *judged*.
 
 ## Deploys
@@ -148,16 +148,16 @@ It says what is written, and not what the code does. A name with a judge in [the
 | P419 | bucket-down | While the bucket is down, requests go on, workers with their disks restart, and the log keeps its deltas. A partition that no worker has waits. | bases.md |
 | P420 | bucket-damage | A missing or damaged file is named, and never taken for empty. While the workers have their disks, a purge replaces every file. | bases.md |
 | P421 | bucket-wrong | While a worker has another bucket, the leader names the file that it lacks, and commits no base or layer. | bases.md |
-| P422 | bucket-deletes | No file is overwritten. Even a deposed leader deletes only bases that a committed snapshot has given up, and no cluster deletes another's files under a shared prefix. | bases.md |
+| P422 | bucket-deletes | No file is overwritten. Even a deposed leader deletes only bases that a committed snapshot has given up, and no cluster deletes another's files under a shared prefix. A copy of the log deletes none once the original has served a request since. | bases.md |
 | P423 | bucket-purge | When a purge ends, the bucket has no value that was replaced before it began. It names the files of other clusters. | data.md, bases.md |
 | P424 | layers-backup | A backup that has fallen behind the deltas copies the layers since. It restores every position that it prints, but none within a layer. *Judged* by `layers.py`. | bases.md, data.md |
-| P425 | layers-export | An export whose log is trimmed meanwhile moves on, and still holds every entity at the one mark that it prints. *Judged* by `layers.py`. | data.md |
+| P425 | layers-export | An export moves on if layers replace what it reads, and fails if a new base does. It still holds every entity at the one mark that it prints. *Judged* by `layers.py`. | data.md |
 
 ## Failovers and large machines
 
 | | name | promise | source |
 | --- | --- | --- | --- |
-| P426 | replay-from-cut | Standbys replay only the requests since the last snapshot was begun. The result is still that of the serial run. *Judged* by the older promises, in the plan `failovers`. | guarantees.md |
+| P426 | replay-from-cut | Standbys replay only the requests since the last snapshot was begun, and while the leader lives not those of a survivor's busy objects. The result is still that of the serial run. *Judged* by the older promises, in the plan `failovers`. | guarantees.md |
 | P427 | processes | Each process of `--processes` is a worker like any other, with its standbys on other machines. One that fails starts again, SIGTERM has all leave, and killing the command kills all. A folder of one worker goes on as process 0. | running.md |
 | P428 | id-filters | Filters of request IDs take at most an eighth of the heap's size beside it. Retries still get their first replies. | running.md, guarantees.md |
 
@@ -205,6 +205,7 @@ These follow from this release's changes:
 - **A frozen worker** is replaced after 2 s, and not 0.8 s, if it had announced a collection (P405).
 - **A new commit may be on two log disks only,** for about 50 ms, or after a crash of all workers until one starts (P415).
 - **With a bucket,** the log nodes no longer have all of the data, and the bucket must be as safe as they are (P417).
+- **A copy of the log nodes' disks** that shares the bucket deletes what an idle original needs (P422).
 - **By default** the log now also waits for an operator if the leader dies while one log node is down and another has just restarted (P411).
 - **P158.** HTTP/2 by upgrade is off by default.
 - **One disk of another log** now keeps all nodes from starting where there is no pin, and a disk that is over 512 elections old stays out. So the log waits for an operator in more cases (P147, P9).
