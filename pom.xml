@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.baton</groupId>
   <artifactId>baton</artifactId>
-  <version>0.3.1</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>Ordinary Java, run as exactly-once serializable transactions on many machines</description>
 

@@ -30,7 +30,7 @@ import picocli.CommandLine.ParseResult;
 
 /** Runs a command, and turns every foreseeable failure into one sentence. */
 public final class Launcher {
-  public static final String VERSION = "baton 0.3.1";
+  public static final String VERSION = "baton 0.4.0";
   public static final int FAILED = 1;
   public static final int MISUSED = 2;
 
