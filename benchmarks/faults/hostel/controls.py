@@ -35,6 +35,14 @@ def lose_a_runs_wakes(record: Record) -> None:
     record["wake"] = [line for line in record["wake"] if line["entity"] != victim]
 
 
+def cut_a_wait_short(record: Record) -> None:
+    """Meanwhile another worker is leaving, which is no excuse."""
+    line = middle(record["call"], lambda line: line["reply"].get("state") == "waiting")
+    line["call"]["wait"], line["sent"], line["last_sent"] = 2, line["answered"] - 1.5, line["answered"] - 1.5
+    record["leave"].append({"kind": "leave", "url": line["url"], "began": line["sent"], "ended": line["answered"]})
+    line["url"] = "another worker"
+
+
 PLANTS: list[tuple[str, Callable[[Record], object]]] = [
     (judge.FEED, lambda record: record["reply"].remove(fed(record, "put", bool))),
     (judge.READ_FRESH, lambda record: reply_to(record, "withEmail", bool).update(asOf=1)),
@@ -45,6 +53,7 @@ PLANTS: list[tuple[str, Callable[[Record], object]]] = [
     (judge.CANCEL, lambda record: fed(record, "cancel", lambda reply: reply.get("result") is False).update(result=True)),
     (judge.ENDS, lose_a_runs_wakes),
     (judge.STATUS, lambda record: reply_to(record, "status", lambda reply: reply.get("at") == "nap").update(at="quote")),
+    (judge.STATUS, cut_a_wait_short),
     (judge.UNIQUE, lambda record: fed(record, "changeEmail", lambda reply: "error" in reply).pop("error")),
     (judge.RANGE, lambda record: fed(record, "take", lambda reply: reply.get("result"))["result"].pop()),
     (judge.PAGE, lambda record: reply_to(record, "page", lambda reply: reply["result"]["next"])["result"].update(next=None)),

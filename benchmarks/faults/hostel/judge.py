@@ -17,6 +17,7 @@ HIDDEN, EACH = "P124 index-hidden", "P126 each-once"
 PROMISE_OF = {"open": STRETCH, "hire": STRETCH, "tally": STRETCH, "sign": SIGNAL, "cancel": CANCEL, "force": CANCEL, "status": STATUS,
               "join": UNIQUE, "changeEmail": UNIQUE, "withEmail": UNIQUE, "view": UNIQUE, "enrol": EACH,
               "put": RANGE, "remove": RANGE, "fill": RANGE, "take": RANGE, "page": PAGE}
+SECONDS_OF_WAIT_AT_A_LEAVE = 1
 
 
 def load(folder: Path) -> dict[str, list[Json]]:
@@ -129,7 +130,14 @@ class Judge:
             wanted.append(self.predict(request))
         self.expect(PROMISE_OF[request["method"]], got in wanted, request, "gave", reply, "and not", wanted)
         if reply.get("state") == "waiting":
-            self.expect(STATUS, line["answered"] - line["sent"] >= request["wait"] - 0.05, "it did not wait:", line)
+            has_waited = line["answered"] - line["sent"] >= request["wait"] - 0.05
+            self.expect(STATUS, has_waited or self.was_ended_by_a_leave(line), "it did not wait:", line)
+
+    def was_ended_by_a_leave(self, line: Json) -> bool:
+        """The worker that answered must have waited 1 s, and must have had its SIGTERM and not yet have been started again."""
+        return line["answered"] - line["last_sent"] >= SECONDS_OF_WAIT_AT_A_LEAVE and any(
+            leave["url"] == line["url"] and leave["began"] <= line["answered"] and line["last_sent"] <= leave["ended"]
+            for leave in self.record["leave"])
 
     def wake(self, line: Json) -> None:
         kind, key = line["entity"].split("/")

@@ -85,8 +85,8 @@ class Client:
     def __init__(self, record: Record, urls: list[str]) -> None:
         self.record, self.urls = record, urls
 
-    def exchange(self, path: str, body: str | None, request_id: str = "") -> tuple[int, Any]:
-        url = random.choice(self.urls)
+    @staticmethod
+    def exchange(url: str, path: str, body: str | None, request_id: str = "") -> tuple[int, Any]:
         headers = ({"Idempotency-Key": request_id} if request_id else {}) | (authorization(url) if "/admin/" in path else {})
         connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=5)
         try:
@@ -99,14 +99,15 @@ class Client:
         finally:
             connection.close()
 
-    def note(self, sent: float, pairs: list[tuple[Json, Json]]) -> None:
+    def note(self, sent: float, pairs: list[tuple[Json, Json]], **more: object) -> None:
         now = time.time()
-        self.record.add(*({"kind": "call", "call": request, "reply": reply, "sent": sent, "answered": now} for request, reply in pairs))
+        self.record.add(*({"kind": "call", "call": request, "reply": reply, "sent": sent, "answered": now} | more
+                          for request, reply in pairs))
 
     def send(self, calls: list[Json]) -> list[Json]:
         sent, replies = time.time(), dict[str, Json]()
         while left := [request for request in calls if request["id"] not in replies]:
-            status, body = self.exchange("/v1/batch", json.dumps(left))
+            status, body = self.exchange(random.choice(self.urls), "/v1/batch", json.dumps(left))
             answers = body if status == 200 else [] if status == 503 else [body] * len(left)
             final = [(request, reply) for request, reply in zip(left, answers) if reply["status"] != "retry"]
             self.note(sent, final)
@@ -115,10 +116,11 @@ class Client:
         return [replies[request["id"]] for request in calls]
 
     def use_route(self, request: Json, path: str, body: str | None) -> None:
-        sent = time.time()
-        while (answer := self.exchange(path, body, request["id"]))[0] == 503:
+        sent = last_sent = time.time()
+        while (answer := self.exchange(url := random.choice(self.urls), path, body, request["id"]))[0] == 503:
             time.sleep(0.05)
-        self.note(sent, [(request, answer[1] | {"code": answer[0]})])
+            last_sent = time.time()
+        self.note(sent, [(request, answer[1] | {"code": answer[0]})], url=url, last_sent=last_sent)
 
     def watch(self, key: str, seconds: int) -> None:
         self.use_route(call("Booking.status", key=key) | {"wait": seconds}, f"/v1/runs/Booking/{key}?wait={seconds}", None)

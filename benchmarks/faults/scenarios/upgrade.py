@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from harness import faults
@@ -24,8 +25,9 @@ SECONDS_BEFORE_A_KILL = 3
 
 
 class Operator:
-    def __init__(self, cluster: Cluster, earlier: Path, rng: random.Random) -> None:
-        self.cluster, self.earlier, self.rng = cluster, earlier, rng
+    def __init__(self, cluster: Cluster, earlier: Path, rng: random.Random,
+                 record: Callable[[dict[str, object]], None] = lambda _: None) -> None:
+        self.cluster, self.earlier, self.rng, self.record = cluster, earlier, rng, record
         self.url_flags = [f"--url={url}" for url in cluster.urls]
 
     def take(self, step: str) -> None:
@@ -45,7 +47,9 @@ class Operator:
         order = self.rng.sample(nodes, len(nodes))
         for node in order:
             with attempt(self.cluster, f"restart {node.name} from {release}"):
+                began = time.time()
                 node.kill(signal.SIGTERM)
+                self.record({"kind": "leave", "url": node.url, "began": began, "ended": time.time()})
                 node.baton = release
                 self.start([node])
             if node is order[0]:

@@ -31,7 +31,7 @@ def compile_migrating(folder: Path) -> Path:
 
 def main(flags: argparse.Namespace) -> bool:
     def schedule(trial: Trial) -> None:
-        operator = Operator(trial.cluster, flags.earlier, random.Random(flags.seed))
+        operator = Operator(trial.cluster, flags.earlier, random.Random(flags.seed), trial.record.add)
         for step in flags.steps:
             operator.take(step)
         trial.operate(edited)
