@@ -5,27 +5,27 @@ One page for each decision: the problem, the options with their numbers, the cho
 
 ## The twenty decisions that shape today's design
 
-| | the decision | its page |
+| | the decision | its pages |
 | --- | --- | --- |
-| 1 | The compiler splits bytecode, so `javac` owns the language. | [Splitting bytecode, not source](07-bytecode-against-source.md) |
-| 2 | A method's saved state travels with the call where it can, which saves a hop. | [Travelling frames against parked frames](09-travelling-against-parking.md) |
-| 3 | An abort is undone from a log of old values, so it costs only what was changed. | [How a change is undone](10-undo-method.md) |
-| 4 | Entities share nothing that changes, and a getter may still return an entity's own state. | [A getter that returns the entity's own collection](30-getters.md) |
-| 5 | Limits are counted and never timed, so every replay aborts at the same point. | [A price for every JDK call](52-pricing-the-jdk.md) |
-| 6 | Libraries are compiled with the application, against an allow-list of the JDK. | [Compiling an application with its libraries](56-libraries.md) |
-| 7 | A request that does not fit its batch is deferred, and a batch is logged only after it has run. | [Deferral in place of repair](62-deferral.md) |
-| 8 | No step waits for every worker. A busy object stays on one thread, and its requests come to it. | [A scheduler in which no step waits for every worker](121-the-async-scheduler.md) |
-| 9 | One manifest commits many batches, in any order that their reads allow. | [Manifests of many batches](131-manifests-of-many-batches.md) |
-| 10 | A worker admits what it can run in good time, and refuses the rest early. | [Admission by time](193-admission-by-time.md) |
-| 11 | Kafka replicates the log, and Baton's log nodes guard it against old disks. | [The log engine](13-log-engine.md) |
+| 1 | The compiler splits bytecode, so `javac` owns the language. A method's saved state travels with the call where it can, which saves a hop. | [Splitting bytecode, not source](07-bytecode-against-source.md), [travelling frames](09-travelling-against-parking.md) |
+| 2 | An abort is undone from a log of old values, so it costs only what was changed. | [How a change is undone](10-undo-method.md) |
+| 3 | Entities share nothing that changes, and a getter may still return an entity's own state. | [A getter that returns the entity's own collection](30-getters.md) |
+| 4 | Limits are counted and never timed, so every replay aborts at the same point. | [A price for every JDK call](52-pricing-the-jdk.md) |
+| 5 | Libraries are compiled with the application, against an allow-list of the JDK. | [Compiling an application with its libraries](56-libraries.md) |
+| 6 | A request that does not fit its batch is deferred, and a batch is logged only after it has run. | [Deferral in place of repair](62-deferral.md) |
+| 7 | No step waits for every worker. A busy object stays on one thread, and its requests come to it. | [A scheduler in which no step waits for every worker](121-the-async-scheduler.md), [two hops to the host](471-two-hops-to-the-host.md) |
+| 8 | One manifest commits many batches, as soon as the two quickest of three log nodes have it. | [Manifests of many batches](131-manifests-of-many-batches.md), [committing at a majority](489-committing-at-a-majority.md) |
+| 9 | A worker admits what it can run in good time, and refuses the rest as it arrives. | [Admission by time](193-admission-by-time.md), [floods](484-floods.md) |
+| 10 | A quiet worker rehearses on throw-away state, so that its code is compiled before a sale opens. | [The dress rehearsal](465-the-dress-rehearsal.md) |
+| 11 | Kafka replicates the log. Baton's log nodes guard it against old disks, and a worker refuses a log that has gone back. | [The log engine](13-log-engine.md), [the workers witness every reply](350-workers-witness-every-reply.md) |
 | 12 | The order of the log fences an old leader, so no clock and no majority of workers is needed. | [Fencing old leaders](16-fencing.md) |
-| 13 | Snapshots are deltas in the log, so a worker's disk is only a cache. | [Snapshots](18-snapshots.md) |
-| 14 | Recovery replays the input on all workers at once, by the keys that the log names. | [Replay side by side](180-replay-side-by-side.md) |
-| 15 | A worker notes each reply on its disk, so it can refuse a log that has gone back. | [The workers witness every reply](350-workers-witness-every-reply.md) |
-| 16 | Timers and effects are state, and reach it again only as logged calls. | [Timers, effects and deletion](63-timers-and-effects.md) |
-| 17 | A method that waits is stored as its named variables, and has no history to replay. | [Methods that wait](135-runs.md) |
-| 18 | The feed, backups and erasure only read the log. | [Data that leaves](64-data-that-leaves.md) |
-| 19 | A deploy loses nothing unless it is told to. | [Deploys that lose nothing unasked](47-deploys-that-lose-nothing.md) |
+| 13 | Snapshots are deltas in the log, which are merged into layers and may lie in a bucket. A worker's disk is only a cache. | [Snapshots](18-snapshots.md), [layers and a bucket](528-layers-and-a-bucket.md) |
+| 14 | Recovery replays the input on all workers at once. A worker that is only slow rests, which needs no replay. | [Replay side by side](180-replay-side-by-side.md), [a slow worker rests](493-a-slow-worker-rests.md) |
+| 15 | Timers and effects are state, and reach it again only as logged calls. | [Timers, effects and deletion](63-timers-and-effects.md) |
+| 16 | A method that waits is stored as its named variables, and goes on in the code that it began with. | [Methods that wait](135-runs.md), [waiting runs keep their code](425-kept-code.md) |
+| 17 | Baton needs no gateway: workers verify signed-in users and webhooks, and call providers themselves. | [Signed-in users](503-signed-in-users.md), [real providers](541-real-providers.md) |
+| 18 | The feed, backups, histories and the copy in SQL only read the log. | [Data that leaves](64-data-that-leaves.md), [history and replay](497-history-and-replay.md) |
+| 19 | A deploy loses nothing unless it is told to. Stored state goes on unchanged, or through a migration that the user wrote. | [Deploys that lose nothing unasked](47-deploys-that-lose-nothing.md), [migrations instead of inference](420-migrations.md) |
 | 20 | Upgrades roll, and new formats wait until an operator raises the cluster version. | [Rolling upgrades](170-rolling-upgrades.md) |
 
 ## How to read the pages
