@@ -2,7 +2,7 @@
 
 **To repeat it:** `bin/baton simulate schedule --seeds 20000` (also with `--storm`, `--races`, `--reads`, `--pending`, `--runs`, `--callbacks` and `--steady`),
 `bin/baton simulate faults --seeds 2000`, `AsyncPlantedBugsTest`, and `bin/baton actors` for each thread's cost.
-[The architecture](../ARCHITECTURE.md#five-requests) walks five requests through it. **It [sold nearly twice what rounds did](141-both-schedulers-on-one-host.md) on one host, has met [the fault scenarios](233-the-fault-scenarios-on-the-async-scheduler.md), and is now [the only scheduler](230-deleting-rounds.md).**
+[The architecture](../ARCHITECTURE.md#one-checkout-from-the-socket-to-the-reply) walks a checkout through it. **It [sold nearly twice what rounds did](141-both-schedulers-on-one-host.md) on one host, has met [the fault scenarios](233-the-fault-scenarios-on-the-async-scheduler.md), and is now [the only scheduler](230-deleting-rounds.md).**
 This page records its first version. Before 2a87d7fc it had to be chosen, by `--scheduler async` or `--set asyncScheduler=true`, and both are gone.
 
 ## The problem
