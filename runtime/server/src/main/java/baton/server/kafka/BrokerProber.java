@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.utils.Utils;
@@ -26,12 +27,17 @@ final class BrokerProber implements AutoCloseable {
   private final Consumer<Set<String>> failedOver;
   private final Semaphore alarms = new Semaphore(0);
   private final Thread thread;
+  private volatile IntSupplier workerCount = () -> 1;
 
   /** After a failover, {@code failedOver} gets the addresses of the brokers that are left. */
   BrokerProber(KafkaSettings settings, Consumer<Set<String>> failedOver) {
     this.failedOver = failedOver;
     this.settings = settings;
     thread = Thread.ofPlatform().name("broker-prober").daemon().start(this::run);
+  }
+
+  void countWorkersWith(IntSupplier workerCount) {
+    this.workerCount = workerCount;
   }
 
   /** Says that the log is late. Any thread may call it. */
@@ -64,7 +70,7 @@ final class BrokerProber implements AutoCloseable {
       return;
     }
     LeaderReassignment.Move move =
-        reassignment.after(probeResult.answered(), probeResult.streams());
+        reassignment.after(probeResult.answered(), probeResult.streams(), workerCount.getAsInt());
     if (move.orders().isEmpty() || !brokers.reorder(move.orders())) {
       return;
     }

@@ -25,6 +25,11 @@ final class LeaderReassignment {
   /** By then Kafka has replaced a leader that is dead. */
   static final int SILENT_CALLS = 4;
 
+  /** A worker that waits much longer loses its place in the cluster, which costs more. */
+  private static final int MAX_SILENT_CALLS = 8;
+
+  private static final int MAX_WORKERS_AT_LEAST_PATIENCE = 16;
+
   static final int CALM_PROBES = 30_000 / PROBE_MILLIS;
   private static final int MAX_CALM_PROBES = 32 * CALM_PROBES;
 
@@ -42,7 +47,7 @@ final class LeaderReassignment {
   record Move(Map<Integer, List<Integer>> orders, Set<Integer> avoided) {}
 
   /** Returns a move with no orders if nothing is to be done. */
-  Move after(Set<Integer> answered, List<Replicas> streams) {
+  Move after(Set<Integer> answered, List<Replicas> streams, int workerCount) {
     credit = Math.min(credit + 1, MOVES_IN_A_ROW * CALM_PROBES);
     Set<Integer> brokers = brokersIn(streams, Replicas::order);
     brokers.forEach(broker -> missedCalls.merge(broker, 1, Integer::sum));
@@ -60,7 +65,7 @@ final class LeaderReassignment {
       return new Move(ordersOf(streams, LeaderReassignment::evenlySpread), Set.of());
     }
     Set<Integer> silent = new TreeSet<>(missedCalls.keySet());
-    silent.removeIf(broker -> missedCalls.get(broker) < SILENT_CALLS);
+    silent.removeIf(broker -> missedCalls.get(broker) < silentCallsAmong(workerCount));
     boolean silentLeads = streams.stream().anyMatch(stream -> silent.contains(stream.leader()));
     return silentLeads && credit >= CALM_PROBES
         ? new Move(ordersOf(streams, stream -> avoiding(silent, stream)), silent)
@@ -87,6 +92,18 @@ final class LeaderReassignment {
   /** False once more roll calls would change nothing, until an append is late again. */
   boolean isWatching() {
     return diverted || !leadersAnswer;
+  }
+
+  /**
+   * One more for each doubling of a large cluster. Any one worker may ask for a move, and then all
+   * reconnect at once, which can make the next broker miss its roll calls.
+   */
+  private static int silentCallsAmong(int workerCount) {
+    int calls = SILENT_CALLS;
+    for (long size = MAX_WORKERS_AT_LEAST_PATIENCE; size < workerCount; size *= 2) {
+      calls++;
+    }
+    return Math.min(calls, MAX_SILENT_CALLS);
   }
 
   /**

@@ -17,6 +17,7 @@ import baton.server.disk.HashDisk;
 import baton.server.effects.Webhooks;
 import baton.server.files.PurgeableLog;
 import baton.server.http.backend.Backend;
+import baton.server.kafka.KafkaLog;
 import baton.server.net.PeerIdentity;
 import baton.server.net.Sockets;
 import baton.server.spans.OtlpSpans;
@@ -135,6 +136,10 @@ public final class RunningWorker {
       String name, String zone, PeerIdentity identity, Duration drainTime, Parts parts) {
     EngineThread engine = new EngineThread(parts.settings(), /* isScratch= */ false);
     MemberLookUps.start(engine::members);
+    if (parts.log() instanceof KafkaLog kafka) {
+      int expectedCount = parts.settings().membership().expectedWorkers();
+      kafka.countWorkersWith(() -> Math.max(expectedCount, engine.members().size()));
+    }
     return withPeers(engine, name, zone, identity, drainTime, parts, new LoadedPrograms());
   }
 

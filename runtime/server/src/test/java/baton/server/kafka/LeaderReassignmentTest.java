@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Workers with different cuts, and a Kafka that makes every move that it safely can. */
 class LeaderReassignmentTest {
@@ -18,6 +20,7 @@ class LeaderReassignmentTest {
               new Replicas(0, 0, List.of(0, 1, 2), ALL),
               new Replicas(1, 1, List.of(1, 0, 2), ALL),
               new Replicas(2, 2, List.of(2, 0, 1), ALL)));
+  private int workerCount = 3;
   private int moves;
 
   @Test
@@ -29,6 +32,16 @@ class LeaderReassignmentTest {
     assertThat(streams)
         .map(Replicas::order)
         .containsExactly(List.of(1, 2, 0), List.of(1, 2, 0), List.of(2, 1, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4", "16, 4", "17, 5", "128, 7", "129, 8", "4096, 8"})
+  void aWorkerOfALargerClusterWaitsLonger(int workers, int silentCalls) {
+    workerCount = workers;
+    calls(worker, silentCalls - 1, 1, 2);
+    assertThat(moves).isZero();
+    calls(worker, 1, 1, 2);
+    assertThat(moves).isOne();
   }
 
   @Test
@@ -119,7 +132,8 @@ class LeaderReassignmentTest {
 
   private void calls(LeaderReassignment reassignment, int count, Integer... answering) {
     for (int call = 0; call < count; call++) {
-      LeaderReassignment.Move move = reassignment.after(Set.of(answering), List.copyOf(streams));
+      LeaderReassignment.Move move =
+          reassignment.after(Set.of(answering), List.copyOf(streams), workerCount);
       if (!move.orders().isEmpty()) {
         streams.replaceAll(stream -> reordered(stream, move.orders().get(stream.stream())));
         reassignment.made(move);
