@@ -28,9 +28,9 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /**
- * PermanentFreezes the number and the type of everything that is stored or sent, in {@code
- * tags.txt}. A new field adds a line. Once released, a line changes only if a name does. The line
- * of a field that is removed gets a {@code #} before it, so that its number is not used again.
+ * Pins the number and the type of everything that is stored or sent, in {@code tags.txt}. A new
+ * field adds a line. Once released, a line changes only if a name does. The line of a field that is
+ * removed gets a {@code #} before it, so that its number is not used again.
  */
 class TagsTest {
   private static final Path PINNED = Path.of("src/test/resources/formats/tags.txt");

@@ -271,10 +271,7 @@ final class HostRun {
     }
   }
 
-  /**
-   * PermanentFreezes what the last run used and lacked, but for the luggage that the request still
-   * has.
-   */
+  /** Pins what the last run used and lacked, but for the luggage that the request still has. */
   void pinFindings() {
     boolean mayWrite = !parcel.join.submission().isRead();
     parcel.lastRun = runCount;

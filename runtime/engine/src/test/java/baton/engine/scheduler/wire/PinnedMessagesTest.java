@@ -18,10 +18,9 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 /**
- * PermanentFreezes the bytes of the scheduler's messages, which have no tags, in {@code
- * messages.txt}. Workers of two releases exchange them in a rolling upgrade, so a released line
- * must never change. A new message adds lines, and may be sent only from the cluster version that
- * has it.
+ * Pins the bytes of the scheduler's messages, which have no tags, in {@code messages.txt}. Workers
+ * of two releases exchange them in a rolling upgrade, so a released line must never change. A new
+ * message adds lines, and may be sent only from the cluster version that has it.
  */
 class PinnedMessagesTest {
   /** Flags, constants and kinds of part differ from one to the next. */
