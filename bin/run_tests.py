@@ -20,9 +20,12 @@ from xml.etree import ElementTree
 HOME = Path(__file__).resolve().parent.parent
 REPORTS = HOME / "target/test-reports"
 CORES_PER_LANE = 3
-MAX_LANES = 10
-# Each lane has ports of its own, since a test finds a port free long before a node binds it.
-FIRST_PORT, PORTS_PER_LANE = 2_000, 2_000
+MAX_LANES = 8
+# Each lane has ports of its own, since a test finds a port free long before a node binds it. A cluster takes a thousand in
+# a row, and a lane must still have them beside another server. All lanes lie below the fault harness's ports, from 27,000.
+FIRST_PORT, PORTS_PER_LANE = 2_000, 3_000
+# A class that reads this property runs in that many JVMs, each with a share of its cases.
+SHARD_PROPERTY, SHARD_COUNT = "baton.shard", 4
 HANG_SECONDS = 30 * 60
 JVM_OPTIONS = ["-ea", "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED", "--enable-native-access=ALL-UNNAMED",
                "-XX:-OmitStackTraceInFastThrow", "-XX:+UseParallelGC", f"-Dbaton.home={HOME}"]
@@ -36,6 +39,7 @@ class Job:
     module: Path
     classes: list[str]
     starts_processes: bool
+    properties: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -90,7 +94,12 @@ def jobs_of(module: Path, quick_only: bool) -> list[Job]:
         text = source.read_text(encoding="utf-8")
         if "@Tag(" not in text:
             untagged.append(name)
-        elif not quick_only:
+        elif quick_only:
+            continue
+        elif f'"{SHARD_PROPERTY}"' in text:
+            jobs += [Job(f"{source.stem}-{shard}", module, [name], False, (f"-D{SHARD_PROPERTY}={shard}/{SHARD_COUNT}",))
+                     for shard in range(1, SHARD_COUNT + 1)]
+        else:
             jobs.append(Job(source.stem, module, [name], '@Tag("processes")' in text))
     return jobs + ([Job(module.name, module, untagged, False)] if untagged else [])
 
@@ -105,7 +114,7 @@ def command_of(job: Job, properties: list[str]) -> list[str]:
     class_path = [target / "test-classes", target / "classes", (target / "test-class-path").read_text(encoding="utf-8")]
     # Tests in memory yield to those of real processes, since only those have deadlines.
     priority = [] if job.starts_processes else ["nice"]
-    return [*priority, os.environ["JAVA_HOME"] + "/bin/java", *JVM_OPTIONS, *properties,
+    return [*priority, os.environ["JAVA_HOME"] + "/bin/java", *JVM_OPTIONS, *properties, *job.properties,
             "-cp", os.pathsep.join(map(str, class_path)), "org.junit.platform.console.ConsoleLauncher", "execute",
             "--disable-banner", "--disable-ansi-colors", "--details=summary", "--fail-if-no-tests",
             f"--reports-dir={REPORTS / job.name}", *(f"--select-class={name}" for name in job.classes)]
@@ -154,8 +163,8 @@ def main() -> int:
     flags = parser.parse_args()
     modules = [module for module in all_modules() if flags.module in (None, module.name)]
     jobs = [job for module in modules for job in jobs_of(module, quick_only=flags.module is not None)]
-    # Real processes take longest, so they start first.
-    jobs.sort(key=lambda job: not job.starts_processes)
+    # Real processes take longest, so they start first. The shards of a long class come next.
+    jobs.sort(key=lambda job: (not job.starts_processes, not job.properties))
 
     cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     lanes = Lanes(cores)

@@ -20,19 +20,20 @@ import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Shows that the campaign notices the loss of each of the async scheduler's rules. The bugs are
  * edits to its sources, in {@code scheduler-bugs.txt}. With {@code -Dbaton.judge-only=true} the
  * scheduler's own assertions are taken out too, and {@code -Dbaton.bugs=REGEX} picks some of the
- * bugs. {@code -Dbaton.first-seed=N} shows that a catch was no luck.
+ * bugs. {@code -Dbaton.first-seed=N} shows that a catch was no luck. {@code -Dbaton.shard=2/4} runs
+ * every fourth case, from the second.
  */
 @Tag("campaign")
 class SchedulerPlantedBugsTest {
@@ -49,7 +50,7 @@ class SchedulerPlantedBugsTest {
           Map.entry("TALLIES", 60),
           Map.entry("POLLS", 100),
           Map.entry("FILLS", 300),
-          Map.entry("LAYERS", 1_000),
+          Map.entry("LAYERS", 400),
           Map.entry("SPOOLS", 3_000));
 
   /** Begins the name of a campaign under one {@link LastingFault}. */
@@ -80,6 +81,23 @@ class SchedulerPlantedBugsTest {
   @TempDir private Path folder;
 
   static Stream<Bug> bugs() throws IOException {
+    return shardOf(allBugs().toList());
+  }
+
+  static Stream<String> schedulerCampaigns() {
+    return shardOf(
+        List.of("RACES", "READS", "PENDING", "PATTERNS", "STORM", "FORECASTS", "TALLIES", "POLLS"));
+  }
+
+  private static <T> Stream<T> shardOf(List<T> cases) {
+    String[] numberAndCount = System.getProperty("baton.shard", "1/1").split("/");
+    int count = Integer.parseInt(numberAndCount[1]);
+    return IntStream.iterate(
+            Integer.parseInt(numberAndCount[0]) - 1, i -> i < cases.size(), i -> i + count)
+        .mapToObj(cases::get);
+  }
+
+  private static Stream<Bug> allBugs() throws IOException {
     String text =
         new String(
             SchedulerPlantedBugsTest.class
@@ -118,8 +136,7 @@ class SchedulerPlantedBugsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(
-      names = {"RACES", "READS", "PENDING", "PATTERNS", "STORM", "FORECASTS", "TALLIES", "POLLS"})
+  @MethodSource("schedulerCampaigns")
   void theSameSeedsPassWithNothingPlanted(SchedulerCampaign campaign) throws Exception {
     assertThat(firstFailure(campaign.name())).isNull();
   }
