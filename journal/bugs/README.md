@@ -5,6 +5,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 
 ## The bugs of 0.3.1
 
+- [A resting worker refused the calls of an idle cluster](resting-worker-refused-calls.md), which no release had
 - [A float in a result was rounded twice, and other finds in the walker of values](../results/test-of-client-values.md)
 - [Log nodes ran out of memory on a TLS alert](old-port.md)
 

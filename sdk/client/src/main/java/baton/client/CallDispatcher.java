@@ -182,7 +182,7 @@ final class CallDispatcher {
       for (InFlightCall delivery : open) {
         if (delivery != null) {
           delivery.noteUnansweredFor(waited.toMillis());
-          retry(delivery, problem, obstacle == null);
+          retry(delivery, delivery.failed(problem, obstacle == null));
         }
       }
     }
@@ -273,7 +273,7 @@ final class CallDispatcher {
     List<InFlightCall> again = new ArrayList<>();
     long pauseMillis = 0;
     for (InFlightCall delivery : refused) {
-      long waitMillis = delivery.setBack(problem, true);
+      long waitMillis = delivery.refused(problem);
       if (waitMillis >= 0) {
         pauseMillis = again.isEmpty() ? waitMillis : pauseMillis;
         again.add(delivery);
@@ -302,12 +302,11 @@ final class CallDispatcher {
     boolean isFinal = status != 408 && delivery.accept(reply);
     open[index] = null;
     if (!isFinal) {
-      retry(delivery, problemIn(reply, worker, status), true);
+      retry(delivery, delivery.refused(problemIn(reply, worker, status)));
     }
   }
 
-  private void retry(InFlightCall delivery, String problem, boolean mayHaveArrived) {
-    long waitMillis = delivery.setBack(problem, mayHaveArrived);
+  private void retry(InFlightCall delivery, long waitMillis) {
     if (waitMillis >= 0) {
       var unused = timer.schedule(() -> add(delivery), waitMillis, TimeUnit.MILLISECONDS);
     }

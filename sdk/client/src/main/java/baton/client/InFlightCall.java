@@ -23,6 +23,7 @@ final class InFlightCall {
 
   private final RetrySchedule retries;
   private long leastTimeoutMillis = FIRST_TIMEOUT_MILLIS;
+  private String lastRefusal;
 
   InFlightCall(
       RequestId requestId, byte[] entry, Map<String, String> traceHeaders, Duration deadline) {
@@ -58,8 +59,22 @@ final class InFlightCall {
     return answer.isDone();
   }
 
-  /** Notes a failed attempt. Returns how long to wait before the next, or -1 if it is too late. */
-  long setBack(String problem, boolean mayHaveArrived) {
+  /** Notes a refusal. Returns how long to wait before the next attempt, or -1 if it is too late. */
+  long refused(String reason) {
+    lastRefusal = reason;
+    return setBack(reason, true);
+  }
+
+  /**
+   * The same for an attempt with no response. The deadline may have cut it short, so a worker's
+   * earlier refusal is reported too.
+   */
+  long failed(String problem, boolean mayHaveArrived) {
+    return setBack(
+        lastRefusal == null ? problem : lastRefusal + "; then " + problem, mayHaveArrived);
+  }
+
+  private long setBack(String problem, boolean mayHaveArrived) {
     if (mayHaveArrived) {
       requestId.mayHaveRun = true;
     }

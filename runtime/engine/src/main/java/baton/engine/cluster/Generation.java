@@ -198,6 +198,14 @@ final class Generation implements MemberChannel {
     return roster.assignments().get(self);
   }
 
+  /**
+   * A resting worker refuses calls only in a busy cluster. A quiet one may have clients that know
+   * no other worker, and a slow answer is better for them than none.
+   */
+  boolean turnsClientsAway() {
+    return assignment().isResting() && services.membership().silenceLimit().hasLatelyBeenBusy();
+  }
+
   boolean isServing() {
     return !closed && memberRole.isServing() && !failover.isTroubled();
   }

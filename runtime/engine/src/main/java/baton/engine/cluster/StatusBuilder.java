@@ -91,7 +91,7 @@ final class StatusBuilder {
     }
     return new WorkerStatus(
         phase,
-        generation.assignment().isResting() ? 0 : room,
+        generation.turnsClientsAway() ? 0 : room,
         roster.generation(),
         members,
         partitionCounts,

@@ -55,7 +55,7 @@ public record WorkerStatus(
     return phase == Phase.SERVING;
   }
 
-  /** Whether it has shed its work because it is slow, so that clients should go elsewhere. */
+  /** Whether it has shed its work because it is slow. In a busy cluster it then has no room. */
   public boolean isResting() {
     return gauges.getOrDefault(RESTING, 0L) > 0;
   }

@@ -343,12 +343,16 @@ final class HttpRouter {
     return Response.text(200, "text/plain", "caught up\n");
   }
 
-  /** A probe with {@code ?once} is no load balancer's, so the worker need not drain for it. */
+  /**
+   * A probe with {@code ?once} is no load balancer's. So the worker need not drain for it, and it
+   * counts a resting worker as ready while that takes calls.
+   */
   private Response readiness(HttpExchange exchange) {
-    if (!exchange.head.uri().endsWith("?once")) {
+    boolean isFromALoadBalancer = !exchange.head.uri().endsWith("?once");
+    if (isFromALoadBalancer) {
       backend.probed();
     }
-    if (backend.isDraining()) {
+    if (backend.isDraining() || (isFromALoadBalancer && backend.isResting())) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is leaving or resting");
     } else if (!backend.isReady()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is not serving transactions");

@@ -91,9 +91,16 @@ final class WorkerBackend implements Backend {
   }
 
   @Override
+  public boolean isResting() {
+    return engine.status() instanceof WorkerStatus status && status.isResting();
+  }
+
+  @Override
   public boolean isDraining() {
     return departure.hasBegun()
-        || (engine.status() instanceof WorkerStatus status && status.isResting());
+        || (engine.status() instanceof WorkerStatus status
+            && status.isResting()
+            && status.room() == 0);
   }
 
   @Override

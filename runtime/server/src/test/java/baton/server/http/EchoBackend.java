@@ -149,6 +149,8 @@ class EchoBackend implements Backend, Admin, Program {
   /** How many more times it will say that it has room. */
   final AtomicLong looksWithRoom = new AtomicLong(Long.MAX_VALUE);
 
+  volatile boolean isResting;
+  volatile boolean hasOutdatedCode;
   volatile long shedsBelowMillis;
   volatile long logTimeMillis;
   private volatile Program program = this;
@@ -156,6 +158,16 @@ class EchoBackend implements Backend, Admin, Program {
   @Override
   public long logTimeMillis() {
     return logTimeMillis;
+  }
+
+  @Override
+  public boolean isResting() {
+    return isResting;
+  }
+
+  @Override
+  public boolean hasOutdatedCode() {
+    return hasOutdatedCode;
   }
 
   @Override

@@ -75,6 +75,27 @@ class HttpConnectionTest extends ServerFixture {
   }
 
   @Test
+  void aRefusalNamesTheReasonThatWillLastLongest() throws IOException {
+    backend.looksWithRoom.set(0);
+    assertThat(connect().ask(post("/v1/batch", "[]")).body()).contains("overloaded");
+
+    backend.isResting = true;
+    assertThat(connect().ask(post("/v1/batch", "[]")).body()).contains("rests");
+
+    backend.hasOutdatedCode = true;
+    assertThat(connect().ask(post("/v1/batch", "[]")).body()).contains("baton deploy APP");
+  }
+
+  @Test
+  void aRestingWorkerThatTakesCallsIsNotReadyOnlyForALoadBalancer() throws IOException {
+    backend.isResting = true;
+
+    assertThat(connect().ask(get("/readyz")).status()).isEqualTo(503);
+    assertThat(connect().ask(get("/readyz?once")).status()).isEqualTo(200);
+    assertThat(connect().ask(post("/v1/batch", "[]")).status()).isEqualTo(200);
+  }
+
+  @Test
   void aWorkerThatShedsLoadParsesOnlyThePostsThatAreShortOrHaveWaited() throws IOException {
     backend.shedsBelowMillis = 40;
     String longPost = "x".repeat(1_000);

@@ -36,7 +36,7 @@ class RestTest extends ClusterFixture {
     serveFor(LONG_FAULT - 5 * SECOND);
     assertThat(restingNames()).containsExactly(victim.name());
     assertThat(memberNames()).hasSize(workerCount).endsWith(victim.name());
-    assertThat(statusOf(victim).room()).isZero();
+    assertThat(statusOf(victim).room()).as("the cluster is quiet").isPositive();
     assertThat(statusOf(victim).counters().getOrDefault("hosted_requests", 0L))
         .isEqualTo(hostedAtRest);
     assertThat(count(LifecycleEvent.CLAIM_WON)).isEqualTo(1);
@@ -80,6 +80,7 @@ class RestTest extends ClusterFixture {
     victim.makeNoisy(5 * SECOND, noise);
     eventLoop.runFor(160 * SECOND);
     assertThat(restingNames()).containsExactly(victim.name());
+    assertThat(statusOf(victim).room()).as("the cluster is busy").isZero();
     assertThat(eventLoop.runUntil(() -> restingNames().isEmpty(), 25 * SECOND)).isTrue();
   }
 

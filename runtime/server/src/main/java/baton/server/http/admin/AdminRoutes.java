@@ -73,7 +73,7 @@ public final class AdminRoutes {
 
   public Response status() {
     Map<String, Object> status = new LinkedHashMap<>(backend.admin().status());
-    status.put("ready", backend.isReady());
+    status.put("ready", backend.isReady() && !backend.isResting());
     status.put("hasOutdatedCode", backend.hasOutdatedCode());
     status.put(
         "hasEarlierCompilersCode",

@@ -33,10 +33,15 @@ public interface Backend {
   /** The time of the latest batch that it knows, or zero. No ID of that date has expired. */
   long logTimeMillis();
 
-  /** Whether a load balancer should send it calls. */
+  /** Whether it answers calls. A load balancer should send them unless it rests. */
   boolean isReady();
 
-  /** Whether its clients should go elsewhere: it is about to leave, or rests since it is slow. */
+  /** Whether it has shed its work because it is slow. In a quiet cluster it takes calls. */
+  default boolean isResting() {
+    return false;
+  }
+
+  /** Whether its clients must go elsewhere: it is about to leave, or rests and takes no calls. */
   default boolean isDraining() {
     return false;
   }

@@ -399,6 +399,12 @@ public final class CallRoutes {
 
   private Refusal turnAway(int count) {
     metrics.turnedAway(count);
+    // Outdated code outlasts the other reasons, and no other worker would take the call either.
+    if (backend.hasOutdatedCode()) {
+      return Refusal.unavailable(ProgramCache.OUTDATED);
+    } else if (backend.isResting()) {
+      return Refusal.unavailable("this worker rests, since it is slow");
+    }
     return Refusal.unavailable(
         backend.isReady() ? "this worker is overloaded" : "this worker is not serving");
   }
