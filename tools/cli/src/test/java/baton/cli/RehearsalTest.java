@@ -92,8 +92,9 @@ class RehearsalTest {
     receiver.start();
     int port = FreePorts.run(1_000);
     try (WorkerEndpoint worker = new WorkerEndpoint(port)) {
+      // A worker does not rehearse while it rests, which on a crowded machine can be for minutes.
       succeed(
-          "cluster up %s --dir DIR --port %d --workers 2 --worker-memory 2400 -- --set=rehearsalSeconds=1 --rehearse %s --effect=Bell=http://127.0.0.1:%d/"
+          "cluster up %s --dir DIR --port %d --workers 2 --worker-memory 2400 -- --set=slownessMillis=100000 --set=rehearsalSeconds=1 --rehearse %s --effect=Bell=http://127.0.0.1:%d/"
               .formatted(source, port, samples, receiver.getAddress().getPort()));
       JsonNode opened = call(worker, "{'id':'1','class':'Till','method':'open','args':['front']}");
 

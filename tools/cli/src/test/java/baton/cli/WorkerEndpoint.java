@@ -33,8 +33,15 @@ class WorkerEndpoint implements AutoCloseable {
     }
   }
 
+  /** Asks again after each 503, as a change of generation may give at any moment. */
   JsonNode get(String path) throws Exception {
-    return send(to(path).header("Authorization", authorizationAt(port)));
+    while (true) {
+      JsonNode answer = send(to(path).header("Authorization", authorizationAt(port)));
+      if (!answer.path("status").asText().equals("retry")) {
+        return answer;
+      }
+      Await.pause();
+    }
   }
 
   /** The value of an operator's header, at a worker that has no token. */
