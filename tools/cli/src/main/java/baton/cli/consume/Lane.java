@@ -1,6 +1,7 @@
 package baton.cli.consume;
 
 import baton.Records;
+import baton.client.Call;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -37,6 +38,9 @@ final class Lane {
   private List<Pending> sent;
   private long sentEnd;
   private Pending skipped;
+
+  /** The last call, if it only asked for the offset. Otherwise null. */
+  private Call<?> offsetQuery;
 
   Lane(Target target, int partition, long offset, Consumer<String> notes) {
     this.target = target;
@@ -82,7 +86,22 @@ final class Lane {
     }
   }
 
+  /**
+   * A restore moves the offset back, and only an answer shows that. The query keeps its ID while
+   * the lane is idle, so the cluster stores one reply however long that lasts. A restore that takes
+   * away any earlier call takes away that reply too, and the query then runs anew.
+   */
+  void checkOffsetIfIdle() {
+    if (answer == null && offset == fetchedEnd) {
+      offsetQuery = offsetQuery == null ? target.newOffsetQuery(partition) : offsetQuery;
+      sent = List.of();
+      skipped = null;
+      answer = target.send(offsetQuery);
+    }
+  }
+
   private void send() {
+    offsetQuery = null;
     sent = new ArrayList<>();
     sentEnd = fetchedEnd;
     long bytes = 0;
@@ -106,7 +125,9 @@ final class Lane {
   private void take(Target.Answer outcome) {
     switch (outcome) {
       case Target.Reached reached -> moveTo(reached.offset());
-      case Target.Unanswered(String reason) ->
+      case Target.Unanswered(_, boolean hasExpired) when hasExpired && offsetQuery != null ->
+          offsetQuery = null;
+      case Target.Unanswered(String reason, _) ->
           notes.accept("Partition %d waits at offset %d: %s.".formatted(partition, offset, reason));
       case Target.Failed(String error) when sent.isEmpty() -> throw target.refusal(error);
       case Target.Failed(String error) when sent.size() == 1 -> {

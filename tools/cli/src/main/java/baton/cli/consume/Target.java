@@ -35,7 +35,7 @@ final class Target {
   record Failed(String error) implements Answer {}
 
   /** It may have run. */
-  record Unanswered(String reason) implements Answer {}
+  record Unanswered(String reason, boolean hasExpired) implements Answer {}
 
   private final BatonClient client;
   private final String className;
@@ -54,6 +54,23 @@ final class Target {
   /** The future fails with a {@link UsageException} if no other call could do better. */
   CompletableFuture<Answer> send(
       Records.Action action, int partition, long from, long to, List<Pending> sent, String error) {
+    return send(callOf(action, partition, from, to, sent, error));
+  }
+
+  /** Sending a call again repeats its ID, and so gets its first reply. */
+  CompletableFuture<Answer> send(Call<?> call) {
+    return client
+        .submitForReply(call)
+        .handle((reply, failure) -> reply == null ? answerTo(failure) : answerOf(reply));
+  }
+
+  /** A call that changes nothing, and gives the partition's offset. */
+  Call<?> newOffsetQuery(int partition) {
+    return callOf(Records.Action.LIST, partition, Long.MAX_VALUE, Long.MAX_VALUE, List.of(), null);
+  }
+
+  private Call<?> callOf(
+      Records.Action action, int partition, long from, long to, List<Pending> sent, String error) {
     ArrayNode arguments = JsonNodeFactory.instance.arrayNode();
     ObjectNode records = arguments.addObject();
     records.put("action", action.name()).put("topic", topic).put("topicId", topicId);
@@ -61,9 +78,7 @@ final class Target {
     records.put("error", error == null ? null : shortened(error));
     ArrayNode entries = records.putArray("entries");
     sent.forEach(each -> entries.add(each.entry()));
-    return client
-        .submitForReply(Call.named(className, null, method, arguments))
-        .handle((reply, failure) -> reply == null ? answerTo(failure) : answerOf(reply));
+    return Call.named(className, null, method, arguments);
   }
 
   /** Waits for a call without records, which must commit. */
@@ -71,7 +86,7 @@ final class Target {
     return switch (await(send(action, partition, from, from, List.of(), null))) {
       case Reached reached -> reached;
       case Failed(String error) -> throw refusal(error);
-      case Unanswered(String reason) -> throw new UsageException("There was " + reason + ".");
+      case Unanswered(String reason, _) -> throw new UsageException("There was " + reason + ".");
     };
   }
 
@@ -114,7 +129,7 @@ final class Target {
           new Failed(rejected.getMessage());
       case Rejected rejected ->
           throw new UsageException("A call was rejected: " + rejected.getMessage() + ".", rejected);
-      case InDoubt _, Expired _ -> new Unanswered(cause.getMessage());
+      case InDoubt _, Expired _ -> new Unanswered(cause.getMessage(), cause instanceof Expired);
       default -> throw new IllegalStateException(cause);
     };
   }

@@ -94,6 +94,7 @@ public final class TopicFeeder implements AutoCloseable {
       step();
       if (described == null && System.nanoTime() - describedAtNanos > DESCRIBE_NANOS) {
         described = describe();
+        lanes.values().forEach(Lane::checkOffsetIfIdle);
       } else if (described != null && described.isDone()) {
         try {
           addLanes(await(described), skipsLost);
@@ -228,7 +229,7 @@ public final class TopicFeeder implements AutoCloseable {
     return switch (Target.await(answer)) {
       case Target.Reached _ -> Optional.empty();
       case Target.Failed(String error) -> Optional.of(error);
-      case Target.Unanswered(String reason) ->
+      case Target.Unanswered(String reason, _) ->
           throw new UsageException("There was " + reason + ".");
     };
   }
