@@ -146,7 +146,7 @@ class ConsumeTest {
       var _ = producer.send(new ProducerRecord<>(topic, 0, new byte[] {-1}, "{}".getBytes(UTF_8)));
       send(producer, 0, "a", "\"" + "x".repeat(950_000) + "\"");
       send(producer, 0, "a", null);
-      send(producer, 0, "a", "{\"number\":8}");
+      send(producer, 0, "a", "{\"new\":{\"number\":[9]},\"number\":8}");
     }
 
     assertThat(consumeOnce()).contains("Offset 1 of partition 0 has failed: baton.NotFound");
@@ -211,6 +211,33 @@ class ConsumeTest {
     Await.until(() -> consume("Box.fill", "--once").errors().contains("of another topic named"));
   }
 
+  @Test
+  void itFollowsARestoreThoughNoNewRecordComes() throws Exception {
+    createTopic(1);
+    int port = FreePorts.run(1);
+    Path backup = folder.resolve("backup");
+    List<Object> words = new ArrayList<>(List.of("consume", "Box.fill", "--topic", topic));
+    words.addAll(List.of("--brokers", kafka.address(), "--url", "http://127.0.0.1:" + port));
+    words.addAll(List.of("--timeout", 300));
+    try (var producer = producer(Map.of());
+        DevProcess dev = new DevProcess(port, folder.resolve("app"), folder.resolve("first"))) {
+      processes.add(Commands.start(folder.resolve(topic + ".txt"), words));
+      send(producer, 0, "a", "{\"number\":0}");
+      Await.until(() -> numbersIn(dev, "a").size() == 1);
+      assertThat(Commands.run("backup", "--log", folder.resolve("first"), "-o", backup).status())
+          .isZero();
+      send(producer, 0, "a", "{\"number\":1}");
+      Await.until(() -> numbersIn(dev, "a").size() == 2);
+    }
+
+    assertThat(Commands.run("restore", backup, "--log", folder.resolve("second")).status())
+        .isZero();
+    try (DevProcess dev = new DevProcess(port, folder.resolve("app"), folder.resolve("second"))) {
+      Await.until(() -> numbersIn(dev, "a").size() > 1 || !processes.getFirst().isAlive());
+      assertThat(numbersIn(dev, "a")).containsExactly(0, 1);
+    }
+  }
+
   /** Returns once the broker knows it. */
   private void createTopic(int partitionCount) throws Exception {
     admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1))).all().get();
@@ -232,8 +259,13 @@ class ConsumeTest {
   }
 
   private List<Integer> numbersIn(String box) throws Exception {
+    return numbersIn(nodes, box);
+  }
+
+  private List<Integer> numbersIn(WorkerEndpoint worker, String box) throws Exception {
     JsonNode reply =
-        nodes.call(List.of(request(UUID.randomUUID().toString(), "Box/" + topic + box, "numbers")));
+        worker.call(
+            List.of(request(UUID.randomUUID().toString(), "Box/" + topic + box, "numbers")));
     return reply.at("/0/result").valueStream().map(JsonNode::asInt).toList();
   }
 

@@ -1,5 +1,6 @@
 package baton.steps.calls;
 
+import baton.Records;
 import baton.World;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.release.CompilerRelease;
@@ -27,8 +28,15 @@ final class ArgumentEncoder {
   /** An object whose "@type" comes late is read twice, so such objects may nest only this deep. */
   private static final int MOST_REREADINGS = 4;
 
+  /** Each application has its own copy of this class. */
+  private static final String KAFKA_RECORD = Records.Entry.class.getName();
+
   private JsonParser json;
   private int rereadings;
+
+  /** Within a record from Kafka, since its producer may add a field at any time. */
+  private boolean skipsUnknownFields;
+
   private final UnorderedArrays unordered;
   private final ByteWriter out = new ByteWriter(96);
 
@@ -88,9 +96,11 @@ final class ArgumentEncoder {
     int[] starts = new int[members.length];
     int[] ends = new int[members.length];
     boolean[] given = new boolean[members.length];
+    boolean skippedOutside = skipsUnknownFields;
+    skipsUnknownFields |= owner != null && owner.raw.getName().equals(KAFKA_RECORD);
     for (String name; (name = json.nextFieldName()) != null; ) {
       int index = Member.indexOf(name, members);
-      if (index < 0 && owner != null && owner.hasCache(name)) {
+      if (index < 0 && owner != null && (skipsUnknownFields || owner.hasCache(name))) {
         json.nextToken(); // A client cannot tell a cache from another transient field.
         json.skipChildren();
         continue;
@@ -110,6 +120,7 @@ final class ArgumentEncoder {
       }
       ends[member.rank] = out.size() - base;
     }
+    skipsUnknownFields = skippedOutside;
     for (int i = 0; i < members.length; i++) {
       if (!given[i] && owner == null && members[i].isOptional()) {
         starts[members[i].rank] = out.size() - base;
