@@ -3,14 +3,27 @@ package baton.cli;
 import static baton.cli.DevProcess.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.cli.sync.DatabaseUrl;
+import baton.cli.sync.SqlSync;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.server.archive.LogReader;
+import baton.server.filelog.FileLogView;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -282,9 +295,18 @@ class SyncTest {
   @Test
   void kestrelsRevenueReportCountsSalesAndRefunds() throws Exception {
     Path kestrel = Path.of(System.getProperty("baton.home"), "examples/kestrel/src/main");
-    try (DevProcess dev = new DevProcess(kestrel.resolve("java"), data, QUICK)) {
+    try (Stream<Path> sources = Files.list(kestrel.resolve("java/kestrel"))) {
+      for (Path source : sources.toList()) { // This spares the test an issuer.
+        String text = Files.readString(source).replace("Request.caller().subject()", "\"ann\"");
+        Files.writeString(
+            Files.createDirectories(folder.resolve("app/kestrel")).resolve(source.getFileName()),
+            text);
+      }
+    }
+    int port = FreePorts.run(1);
+    try (DevProcess dev = new DevProcess(port, folder.resolve("app"), data, QUICK)) {
       commit(dev, "Setup", "buyer", "ann", List.of(1_000_000, 0), 100);
-      for (String event : List.of("gig", "opera")) {
+      for (String event : List.of("gig", "opera", "play")) {
         commit(dev, "Setup", "event", event, 1);
         commit(dev, "Setup", "sections", event, 0, 1);
       }
@@ -294,10 +316,74 @@ class SyncTest {
       commit(dev, "Checkout", "checkout", "ann", 0, "opera", 4);
       commit(dev, "Checkout", "checkout", "ann", 0, "opera", 1);
       commit(dev, "Order/r" + (requestCount - 1), "cancel");
+
+      String reservation = "Reservation/r" + requestCount;
+      commit(dev, "Reservation", "reserve", "play", 1);
+      commit(dev, reservation, "pay", "card");
+      answer(dev, port, reservation, "{\"ok\":true,\"ref\":\"p\"}");
+      sellByCard(dev, port, 2, "succeeded");
+      commit(dev, sellByCard(dev, port, 4, "succeeded"), "refund");
+      sellByCard(dev, port, 8, "declined");
+      sellByCard(dev, port, 8, "pending");
       syncOnce();
     }
     assertThat(postgres.query(Files.readString(kestrel.resolve("sql/revenue.sql"))))
-        .containsExactly("gig|2|5|70000|0", "opera|1|4|56000|14000");
+        .containsExactly("gig|2|5|70000|0", "opera|1|4|56000|14000", "play|2|3|42000|56000");
+  }
+
+  /** Returns the sale, once the provider has given that status. */
+  private String sellByCard(DevProcess dev, int port, int seats, String status) throws Exception {
+    String sale = "CardSale/r" + requestCount;
+    commit(dev, "CardSale", "buy", "play", seats, "card");
+    answer(dev, port, sale, "{\"id\":\"p\",\"status\":\"%s\"}".formatted(status));
+    return sale;
+  }
+
+  private static void answer(DevProcess dev, int port, String run, String json) throws Exception {
+    String effect = dev.get("/v1/admin/entities/" + run).findPath("$effects").at("/0/id").asText();
+    var outcome = Commands.run("answer", run, effect, json, "--url", "http://127.0.0.1:" + port);
+    assertThat(outcome.status()).as("%s", outcome.errors()).isZero();
+  }
+
+  @Test
+  void itWaitsForALogThatFailsItsFirstRead() throws Exception {
+    List<String> notes = new CopyOnWriteArrayList<>();
+    try (DevProcess dev = new DevProcess(shop("$1"), data, QUICK);
+        FileLogView view = new FileLogView(data.resolve("log"))) {
+      commit(dev, "Shop", "pay", "ann", 4);
+      InvocationHandler downUntilNoted =
+          (_, method, arguments) -> {
+            if (notes.isEmpty()) {
+              throw new LogUnavailable("it is down");
+            }
+            try {
+              return method.invoke(view, arguments);
+            } catch (InvocationTargetException failed) {
+              throw failed.getCause();
+            }
+          };
+      Class<?>[] types = {Log.class};
+      Log log = (Log) Proxy.newProxyInstance(Log.class.getClassLoader(), types, downUntilNoted);
+      DatabaseUrl url = new DatabaseUrl(postgres.urlFor("admin"), null);
+      SqlSync sync =
+          new SqlSync(new LogReader(log, Duration.ZERO), url, "baton", false, notes::add);
+      FutureTask<Void> follower =
+          new FutureTask<>(
+              () -> {
+                sync.follow();
+                return null;
+              });
+      Thread thread = Thread.ofPlatform().daemon().start(follower);
+      try {
+        Await.until(
+            () -> follower.isDone() || notes.stream().anyMatch(note -> note.contains("anew")));
+        assertThat(notes).first().asString().contains("waits for the log", "it is down");
+        assertThat(follower).isNotDone();
+      } finally {
+        thread.interrupt();
+        thread.join();
+      }
+    }
   }
 
   /** Whenever it is read, the copy must be the serial state at the position that it names. */

@@ -77,7 +77,10 @@ public final class SqlSync {
     }
   }
 
-  /** A first try that fails is likely a mistake in the flags. Later it outlasts any outage. */
+  /**
+   * It waits for the log, as a worker does. A database that fails the first try is likely a mistake
+   * in the flags. Later it outlasts any outage.
+   */
   public void follow() throws SQLException, InterruptedException {
     while (true) {
       try (Session first = new Session(url, schema, owner);
@@ -85,10 +88,14 @@ public final class SqlSync {
           ChangeReader changes = new ChangeReader(log, schema)) {
         follow(first, second, changes);
       } catch (SQLException | LogUnavailable | LogTrimmed failure) {
-        if (!hasClaimed || (failure instanceof SQLException own && !isPassing(own))) {
+        if (failure instanceof SQLException own && !(hasClaimed && isPassing(own))) {
           throw failure;
         }
-        notes.accept("The copy is behind, and the sync tries again: " + failure.getMessage());
+        notes.accept(
+            (hasClaimed
+                    ? "The copy is behind, and the sync tries again: "
+                    : "The sync waits for the log. If that runs, check --log and the --peer- flags: ")
+                + failure.getMessage());
         Thread.sleep(RETRY_PAUSE);
       }
     }
