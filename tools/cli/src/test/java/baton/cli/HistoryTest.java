@@ -246,6 +246,8 @@ class HistoryTest {
     JsonNode later = history("Tally/k1").getLast();
     assertThat(later.at("/entities/0/before")).isEqualTo(tallies.getLast().at("/entities/0/after"));
     assertThat(later.at("/entities/0/after/seen").toString()).isEqualTo("[0,1,2,9]");
+    assertThat(run("history", "Tally/k1", "--log", data).errors())
+        .contains("Those before a restore need --backup");
   }
 
   @Test

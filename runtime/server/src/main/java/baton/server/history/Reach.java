@@ -26,7 +26,9 @@ public record Reach(
         switch (limit) {
           case BEGINNING -> "This reaches back to the cluster's beginning.";
           case STATE -> since + "The state before that is no longer here; a backup may have it.";
-          case INPUT -> since + "Earlier requests were not kept; keepFeedSeconds keeps them.";
+          case INPUT ->
+              since
+                  + "Earlier requests are not here. Those before a restore need --backup, and keepFeedSeconds keeps the others.";
           case MEMORY ->
               since + "Earlier requests need more memory; use `baton history` with a larger heap.";
         };
