@@ -77,6 +77,9 @@ class EchoBackend implements Backend, Admin, Program {
     @Workflow(signedIn = true)
     public static void greet() {}
 
+    @Workflow(signedIn = true, readOnly = true)
+    public static void look() {}
+
     record News(String kind) {}
 
     @Workflow

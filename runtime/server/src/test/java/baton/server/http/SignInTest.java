@@ -5,15 +5,18 @@ import static baton.server.http.RawClient.post;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
 import baton.engine.state.DatedIds;
 import baton.server.http.backend.CallGroup;
 import baton.server.http.signin.IssuerKeys;
 import baton.server.http.signin.TokenVerifier;
+import baton.server.http.watch.WatchTable;
 import baton.steps.calls.CallBytes;
 import baton.steps.calls.CallerBytes;
 import com.nimbusds.jwt.PlainJWT;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class SignInTest extends ServerFixture {
   private static final String GREET = "/v1/call/Lobby/greet";
+  private static final String LOOK = "/v1/watch/Lobby/look";
   private static final String CALL_TOKEN = "c".repeat(32);
 
   @TempDir private Path keysFolder;
@@ -157,6 +161,44 @@ class SignInTest extends ServerFixture {
     lookUp.retryRest();
 
     assertThat(client.read().status()).isEqualTo(503);
+  }
+
+  @Test
+  void aUsersWatchesAreBoundedAndLeaveRoomForOthers() throws Exception {
+    backend.keepsCallGroups = true;
+    Thread engine = Thread.ofPlatform().daemon().start(this::answerReadsUntilInterrupted);
+    try {
+      List<RawClient> watchers = new ArrayList<>();
+      while (watchers.size() < WatchTable.MAX_FOR_A_USER) {
+        watchers.add(connect());
+        assertThat(watchers.getLast().ask(get(LOOK, as(ada))).status()).isEqualTo(200);
+        assertThat(watchers.getLast().readChunk()).startsWith("data:");
+      }
+
+      assertThat(connect().ask(get(LOOK, as(ada))).body()).contains("a user may have 100 watches");
+      assertThat(statusOf(get(LOOK, as(issuer.sign(issuer.claimsOf("bob")))))).isEqualTo(200);
+      watchers.getFirst().close();
+      RawClient next = connect();
+      while (next.ask(get(LOOK, as(ada))).status() != 200) {
+        Thread.sleep(50);
+      }
+      assertThat(next.readChunk()).startsWith("data:");
+    } finally {
+      engine.interrupt();
+    }
+  }
+
+  private void answerReadsUntilInterrupted() {
+    try {
+      while (true) {
+        backend
+            .kept
+            .take()
+            .answer(0, new SubmissionReply(SubmissionReply.Status.READ, 1, 1, new byte[] {'1'}));
+      }
+    } catch (InterruptedException _) {
+      // The test has ended.
+    }
   }
 
   private void follow(String url) {

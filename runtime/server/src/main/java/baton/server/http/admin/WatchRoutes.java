@@ -48,12 +48,17 @@ public final class WatchRoutes {
     String arguments = query.text("args").orElse("[]");
     Exactness exactness =
         Exactness.of(exchange.keptHeader(EXACT_HEADER), query.text("description").orElse(null));
+    String user = exchange.user == null ? null : exchange.user.subject();
     if (exchange.head.method().equals(HttpMethod.HEAD)) {
       throw Refusal.malformed("a watch has no end, so use GET");
     } else if (backend.isDraining()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is leaving or resting");
     } else if (!watches.hasRoom()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker has as many watchers as it takes");
+    } else if (!watches.hasRoomFor(user)) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          "a user may have %d watches at a worker; close one".formatted(WatchTable.MAX_FOR_A_USER));
     }
     Program program = calls.runnableProgram();
     calls.call(
@@ -71,7 +76,8 @@ public final class WatchRoutes {
         (call, reply) ->
             WatchTable.hasRun(reply)
                 ? Response.streaming(
-                    "text/event-stream", stream -> watches.add(program, call.call(), reply, stream))
+                    "text/event-stream",
+                    stream -> watches.add(program, call.call(), reply, stream, user))
                 : CallRoutes.single(null, reply));
   }
 

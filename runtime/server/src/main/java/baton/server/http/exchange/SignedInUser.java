@@ -18,6 +18,10 @@ public final class SignedInUser {
     callerBytes = CallerBytes.of(caller);
   }
 
+  public String subject() {
+    return subject;
+  }
+
   public int sizeBytes() {
     return callerBytes.length;
   }

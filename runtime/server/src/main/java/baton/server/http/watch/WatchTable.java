@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,9 @@ import java.util.concurrent.TimeUnit;
  * it. Any thread may call this, and all of its state belongs to a thread of its own.
  */
 public final class WatchTable implements AutoCloseable {
+  /** Anybody may be able to sign in, so one user must not take all the places. */
+  public static final int MAX_FOR_A_USER = 100;
+
   private static final long TICK_MILLIS = 25;
   private static final int TICKS_FOR_A_SWEEP = 10;
 
@@ -47,6 +51,10 @@ public final class WatchTable implements AutoCloseable {
 
   private final Backend backend;
   private final Semaphore places;
+
+  /** By subject. A user who has no watch has no entry. */
+  private final Map<String, Integer> countsOfUsers = new ConcurrentHashMap<>();
+
   private final WatchBuffers buffers;
   private final Counter readCount;
   private final EventExecutor thread =
@@ -93,9 +101,19 @@ public final class WatchTable implements AutoCloseable {
     return places.availablePermits() > 0;
   }
 
+  /** The user is a subject, or null for a client that has not signed in. */
+  public boolean hasRoomFor(String user) {
+    return user == null || countsOfUsers.getOrDefault(user, 0) < MAX_FOR_A_USER;
+  }
+
   /** Sends the first reply and then each change, or hangs up if the last place has just gone. */
-  public void add(Program program, byte[] call, SubmissionReply first, BodyStream stream) {
+  public void add(
+      Program program, byte[] call, SubmissionReply first, BodyStream stream, String user) {
     if (!places.tryAcquire()) {
+      stream.abort();
+      return;
+    } else if (user != null && countsOfUsers.merge(user, 1, Integer::sum) > MAX_FOR_A_USER) {
+      givePlaceBack(user);
       stream.abort();
       return;
     }
@@ -103,11 +121,20 @@ public final class WatchTable implements AutoCloseable {
     post(
         () -> {
           long now = System.nanoTime();
-          reads.computeIfAbsent(key, _ -> new WatchedRead(buffers, now)).add(stream, first, now);
+          reads
+              .computeIfAbsent(key, _ -> new WatchedRead(buffers, now))
+              .add(stream, () -> givePlaceBack(user), first, now);
           if (!isTicking) {
             scheduleTick();
           }
         });
+  }
+
+  private void givePlaceBack(String user) {
+    if (user != null) {
+      countsOfUsers.compute(user, (_, count) -> count == 1 ? null : count - 1);
+    }
+    places.release();
   }
 
   private void scheduleTick() {
@@ -140,7 +167,7 @@ public final class WatchTable implements AutoCloseable {
         (key, read) -> {
           boolean isOver =
               backend.isDraining() || key.program() != backend.program() || read.isFailing(now);
-          places.release(read.dropWatchers(isOver));
+          read.dropWatchers(isOver);
           read.sendHeartbeats(now);
         });
     reads.values().removeIf(WatchedRead::isEmpty);

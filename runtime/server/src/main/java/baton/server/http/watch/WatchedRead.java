@@ -27,13 +27,15 @@ final class WatchedRead {
 
   private static final class Watcher {
     final BodyStream stream;
+    final Runnable onDrop;
     long position = Long.MIN_VALUE;
     long timeMillis;
     byte[] digest;
     long sentNanos;
 
-    Watcher(BodyStream stream) {
+    Watcher(BodyStream stream, Runnable onDrop) {
       this.stream = stream;
+      this.onDrop = onDrop;
     }
   }
 
@@ -52,8 +54,8 @@ final class WatchedRead {
     dueNanos = nowNanos + SHORTEST_PAUSE_NANOS;
   }
 
-  void add(BodyStream stream, SubmissionReply first, long nowNanos) {
-    watchers.add(new Watcher(stream));
+  void add(BodyStream stream, Runnable onDrop, SubmissionReply first, long nowNanos) {
+    watchers.add(new Watcher(stream, onDrop));
     offer(new ResultEvent(first), List.of(watchers.getLast()), nowNanos);
   }
 
@@ -115,17 +117,16 @@ final class WatchedRead {
     }
   }
 
-  /** Hangs up on all watchers, or on those whose client or token has gone. Returns how many. */
-  int dropWatchers(boolean dropsAll) {
-    int before = watchers.size();
+  /** Hangs up on all watchers, or on those whose client or token has gone. */
+  void dropWatchers(boolean dropsAll) {
     watchers.removeIf(
         watcher -> {
           boolean isDropped = dropsAll || !watcher.stream.isOpen();
           if (isDropped) {
             watcher.stream.abort();
+            watcher.onDrop.run();
           }
           return isDropped;
         });
-    return before - watchers.size();
   }
 }
