@@ -10,5 +10,7 @@
 
 **Test.** `test_a_cluster_up_that_is_refused_stops_no_worker`.
 
-**What is left.** Only a worker finds a setting too large for its heap, or a fault in a file of tokens or certificates.
+**In 0.4.0** it also reads the files of tokens first, and checks the settings against the workers' heap. That is less than `-Xmx` by a survivor space, so it asks a JVM with the same options (`FlagCheckTest`).
+
+**What is left.** Only a worker finds a fault in the certificate for HTTPS, or in a file of an effect's headers or secret.
 A change that succeeds still restarts the workers together, which the manual now says. One at a time would not do for a new certificate or port.

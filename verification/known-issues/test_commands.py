@@ -84,7 +84,8 @@ def test_a_cluster_up_that_is_refused_stops_no_worker(control: bool) -> None:
     up = ["cluster", "up", jar(MEMBERS), "--dir", "cluster", "--port", 8080, "--worker-memory", 700]
     baton(*up, "--workers", 1)
     mistakes = [["--workers=2"], ["--", "--set=silenceMillis=5s"], ["--", "--drain-seconds=5s"], ["--", "--effect-timeout=0"],
-                ["--", "--otlp-url=localhost:4318"]]
+                ["--", "--otlp-url=localhost:4318"], ["--", f"--set=cacheBytes={415 << 20}"],  # Just under its -Xmx.
+                ["--", "--call-token-file", write("tokens", "short")]]
     with socket.create_server(("127.0.0.1", 8081)):
         for mistake in [] if control else mistakes:
             succeeded, output = attempt(*up, *mistake)

@@ -43,6 +43,7 @@ class UsageErrorsTest {
           cluster up APP --dir DIR --port BUSY                   | Cannot listen on
           cluster up APP --dir DIR --host 192.0.2.1              | --open
           cluster up APP --dir DIR --host 192.0.2.1 -- --peer-cert FILE --call-token-file FILE | --listen
+          cluster up APP --dir DIR --port FREE -- --call-token-file FILE | There is no token
           cluster start worker-0 --dir DIR                       | no cluster.json
           log --address nonsense --log a:1,b:1,c:1 --dir DIR     | HOST:PORT
           log --address a:1 --log a:1 --dir DIR                  | at least three

@@ -94,7 +94,7 @@ record NodeProcesses(ClusterFolder folder) {
     return builder.start();
   }
 
-  private static List<String> optionsFromEnvironment(NodeEntry node) {
+  static List<String> optionsFromEnvironment(NodeEntry node) {
     String name = "BATON_" + node.role().toUpperCase(Locale.ROOT) + "_JAVA_OPTS";
     String options = System.getenv().getOrDefault(name, "");
     return Stream.of(options.split("\\s+")).filter(option -> !option.isEmpty()).toList();

@@ -143,10 +143,7 @@ final class UpCommand implements Callable<Integer> {
           Stream.concat(isLogOnly ? Stream.empty() : workers(folder), logNodes(folder)).toList();
       requireSameLog(folder.nodes(), wanted);
       if (!isLogOnly) {
-        // A worker would refuse a wrong value too, but only after the running ones were stopped.
-        WorkerFlagCheck worker =
-            ServiceLoader.load(WorkerFlagCheck.class).findFirst().orElseThrow();
-        worker.requireProperValues(wanted.getFirst().arguments().stream().skip(1).toList());
+        requireProperValues(wanted.getFirst(), folder);
       }
       compiled = CompiledApplication.in(folder.path(), application);
       nodes = stopUnwanted(wanted, processes);
@@ -186,6 +183,21 @@ final class UpCommand implements Callable<Integer> {
           application, path);
     }
     return 0;
+  }
+
+  /**
+   * A worker would refuse a wrong value too, but only after the running ones were stopped. Asking
+   * for its heap takes a process, so that is done only if there are nodes to stop.
+   */
+  private static void requireProperValues(NodeEntry worker, ClusterFolder folder)
+      throws IOException, InterruptedException {
+    boolean isRunning = folder.nodes().stream().anyMatch(node -> node.process().isPresent());
+    ServiceLoader.load(WorkerFlagCheck.class)
+        .findFirst()
+        .orElseThrow()
+        .requireProperValues(
+            worker.arguments().stream().skip(1).toList(),
+            isRunning ? HeapProbe.bytesOf(worker) : Long.MAX_VALUE);
   }
 
   private void awaitServing(NodeProcesses processes, List<NodeEntry> nodes, Instant deadline)

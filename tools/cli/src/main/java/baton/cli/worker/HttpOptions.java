@@ -149,6 +149,12 @@ final class HttpOptions {
     }
   }
 
+  /** Refuses what a worker would as it reads its tokens, and starts nothing. */
+  void requireProperTokens() {
+    requireCallTokenBesideUsers();
+    tokenSources().forEach(TokenSources::requireProper);
+  }
+
   /** The caller holds the lock of the folder that it gave to {@link #settings}. */
   void followIssuer() {
     if (issuerKeys != null) {

@@ -26,6 +26,14 @@ final class TokenSources {
 
   private TokenSources() {}
 
+  /** It leaves a pipe unread, since that can be read only once. */
+  static void requireProper(Source source) {
+    Path file = source.file;
+    if (file == null || Files.isRegularFile(file) || !Files.exists(file)) {
+      var _ = grantsOf(TokenFiles.readLines(file, source.variable));
+    }
+  }
+
   static Tokens follow(List<Source> sources) {
     Map<Tokens.Kind, List<TokenFiles.Line>> lines = new EnumMap<>(Tokens.Kind.class);
     Map<Tokens.Kind, List<Tokens.Grant>> grants = new EnumMap<>(Tokens.Kind.class);

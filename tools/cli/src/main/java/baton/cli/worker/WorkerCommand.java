@@ -132,7 +132,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
   Path sampleFile;
 
   @Override
-  public void requireProperValues(List<String> flags) {
+  public void requireProperValues(List<String> flags, long heapBytes) {
     WorkerCommand worker = new WorkerCommand();
     try {
       Launcher.commandLine(worker).parseArgs(flags.toArray(String[]::new));
@@ -140,11 +140,12 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
       throw new UsageException(wrong.getMessage(), wrong);
     }
     worker.checkDrain();
+    worker.http.requireProperTokens();
     worker.effects.checkTimeout();
     var _ = worker.spans.collector();
     var _ = worker.samples();
     var _ = worker.bucket.open();
-    var _ = worker.tuning.applyTo(Settings.DEFAULT, worker.expectedWorkers, Long.MAX_VALUE);
+    var _ = worker.tuning.applyTo(Settings.DEFAULT, worker.expectedWorkers, heapBytes);
   }
 
   private void checkDrain() {
