@@ -3,6 +3,10 @@
 A page for each bug that was fixed: how it showed, its cause, the fix and the test. An ID such as `log-1` names the reproduction that first showed it, and reproductions of one bug share a page.
 The bugs that are still open are in [the known issues](../../docs/known-issues.md), and the decisions are in [the journal's index](../README.md).
 
+## The bugs of what 0.4.0 added
+
+- [A consumer missed a restore, and other finds in the shop's commands](shop-finds.md)
+
 ## The bugs of 0.3.1
 
 - [A resting worker refused the calls of an idle cluster](resting-worker-refused-calls.md), which no release had

@@ -22,6 +22,8 @@ That is 90 lines of Java that are not blank, and **no line of glue.** The issuer
 
 ## Finds
 
+The states are as of this test. Finds 3, 4, 5 and 7 [were mended later](../bugs/shop-finds.md).
+
 | | find | state |
 | --- | --- | --- |
 | 1 | `baton consume --kafka-config` did not check its file as the other commands do. So after a byte-order mark or a misspelling, Kafka skips `security.protocol=SSL`. Found by reading | mended in cc2aa193f. `HandWrittenFilesTest` failed before |

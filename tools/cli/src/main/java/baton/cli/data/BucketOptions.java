@@ -16,6 +16,9 @@ public final class BucketOptions {
   /** Its files have a few megabytes. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
 
+  // With it, the log nodes keep only minutes of changes, however large the state grows. It is off
+  // since it needs a service, which then has the only durable copy of older data. Give it once the
+  // log nodes' disks cannot hold eight times the state. See journal/528-layers-and-a-bucket.md.
   @Option(
       names = "--bucket",
       paramLabel = "s3://BUCKET/PREFIX",
