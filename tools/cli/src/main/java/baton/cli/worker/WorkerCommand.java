@@ -124,6 +124,9 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
           "Before it leaves, it serves this long with /readyz at 503, for load balancers to notice. Default: 10.")
   int drainSeconds = 10;
 
+  // Samples warm up the code that made-up calls do not reach. There is no default, since only the
+  // operator has them. Give them before a sudden load on a workflow that checks a signature or a
+  // format. See journal/465-the-dress-rehearsal.md.
   @Option(
       names = "--rehearse",
       paramLabel = "FILE",
