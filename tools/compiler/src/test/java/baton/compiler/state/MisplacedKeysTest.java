@@ -175,6 +175,16 @@ class MisplacedKeysTest {
   }
 
   @Test
+  void knownIssueAMigrationThatSwapsTwoFieldsIsRefused() {
+    boolean isRefused =
+        isRefused(
+            "String from, to; /**/ @W void plan(String a, String b) { from = b; to = a; } @W String start() { return from; } @W String end() { return to; }",
+            "/**/ => @Migration(2) private void swap() { String old = from; from = to; to = old; }");
+
+    assertThatThrownBy(() -> assertThat(isRefused).isFalse()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void aCostlyWorkflowIsTriedLessOften() {
     assertThat(callsInATrialOf(60_000)).isBetween(1L, callsInATrialOf(10) / 2);
   }

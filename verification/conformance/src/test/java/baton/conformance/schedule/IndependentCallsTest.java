@@ -4,6 +4,7 @@ import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
@@ -84,6 +85,16 @@ class IndependentCallsTest {
     long twenty = medianMicros(run(workflow, WIDTH));
 
     assertThat(twenty).isLessThanOrEqualTo(2 * one);
+  }
+
+  /** With their keys in the arguments, twenty take about as long as one. */
+  @Test
+  void knownIssueEightTakeAHopEach() {
+    long one = medianMicros(run("sum", 1));
+    long eight = medianMicros(run("sum", 8));
+
+    assertThatThrownBy(() -> assertThat(eight).isLessThanOrEqualTo(one * 5 / 4))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -2,6 +2,7 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
@@ -196,15 +197,19 @@ class WriteDigestTest {
     }
   }
 
-  /** A stated limit. Only another JDK is known to cause a difference, and that does not replay. */
+  /**
+   * In docs/known-issues.md. Only another JDK is known to cause a difference, and that does not
+   * replay.
+   */
   @Test
-  void otherWritesToALargeBusyEntityAreCountedAsUndigested() {
+  void knownIssueOtherWritesToALargeBusyEntityAreOnlyCounted() {
     open(kind);
     run(1, "Booking", "grow");
     run(30, "Booking", "shift");
     List<Long> digests = replayedDigests(DEVIANT);
     assertThat(cluster.total("undigested_writes")).isPositive();
-    assertThat(digests).contains(loggedDigest());
+    assertThatThrownBy(() -> assertThat(digests).doesNotContain(loggedDigest()))
+        .isInstanceOf(AssertionError.class);
   }
 
   private void open(WriteDigest digest) {

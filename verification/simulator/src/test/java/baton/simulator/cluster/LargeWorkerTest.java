@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
@@ -12,8 +13,10 @@ import baton.engine.cluster.settings.Settings;
 import baton.steps.Facts;
 import baton.steps.program.Program;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -150,6 +153,17 @@ class LargeWorkerTest {
     form();
 
     assertThat(call("a")).isNull();
+  }
+
+  /** It should commit or abort, and not be told to retry for good. */
+  @Test
+  void knownIssueSuchACallIsHandedBackAtEveryTry() {
+    small.forEach(machine -> machine.heapBytes = 4 << 20);
+    form();
+    List<SubmissionReply> replies = Arrays.asList(call("a"), call("a"), call("a"));
+
+    assertThatThrownBy(() -> assertThat(replies).anyMatch(Objects::nonNull))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

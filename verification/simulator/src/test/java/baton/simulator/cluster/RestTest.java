@@ -3,6 +3,7 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
 import baton.engine.cluster.WorkerStatus;
@@ -96,6 +97,29 @@ class RestTest extends ClusterFixture {
 
     assertThat(restingNames()).containsExactlyInAnyOrder(first.name(), second.name());
     assertThat(notices).doesNotContain(LifecycleEvent.REPLAYING, LifecycleEvent.LEFT_GENERATION);
+  }
+
+  /** With much state, the copying takes a minute. A first rest copies nothing. */
+  @Test
+  void knownIssueASecondRestCopiesPartitions() {
+    formAndServe(6);
+    SimulatedMachine first = machineOf(2);
+    SimulatedMachine second = machineOf(4);
+    first.makeNoisy(LONG_FAULT, noise);
+    eventLoop.runFor(10 * SECOND);
+    Roster before = oracle.roster().orElseThrow();
+    second.makeNoisy(LONG_FAULT, noise);
+    serveFor(5 * SECOND);
+    assertThat(restingNames()).containsExactlyInAnyOrder(first.name(), second.name());
+
+    boolean hasCopied =
+        oracle.roster().orElseThrow().assignments().stream()
+            .anyMatch(
+                now ->
+                    !now.kept()
+                        .equals(before.assignments().get(before.indexOf(now.member())).kept()));
+
+    assertThatThrownBy(() -> assertThat(hasCopied).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.LimitExceeded;
 import baton.engine.cluster.code.DeployRequest;
@@ -257,6 +258,23 @@ class StateSearchTest extends ClusterFixture {
     eventLoop.runFor(5 * comparisonMicros);
 
     assertThat(verdicts).hasSize(9);
+    assertThatEveryDeployIsAccepted(9);
+  }
+
+  /** Code without a schema stands for that of 0.3.1, and for whatever replaces it. */
+  @Test
+  void knownIssueAReviewLoadsEveryVersionThatHandedOnNoSchema() {
+    comparisonMicros = SECOND;
+    form(1);
+    for (int count = 1; count <= 8; count++) {
+      deploy(0, SimulatedReleases.codeOf(count % 2));
+      assertThatEveryDeployIsAccepted(count);
+    }
+
+    deploy(0, SimulatedReleases.codeOf(1));
+    eventLoop.runFor(5 * comparisonMicros);
+
+    assertThatThrownBy(() -> assertThat(verdicts).hasSize(9)).isInstanceOf(AssertionError.class);
     assertThatEveryDeployIsAccepted(9);
   }
 

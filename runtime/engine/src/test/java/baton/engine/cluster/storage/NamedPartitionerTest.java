@@ -17,6 +17,7 @@ import baton.engine.state.Change;
 import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Snapshots and stores name their partitioner, and no reader goes on with another. */
@@ -34,6 +35,24 @@ class NamedPartitionerTest {
 
     assertThat(first.partitioner()).isEqualTo(Partitioner.UNKEYED);
     assertThat(versionNeededBy(first)).isLessThan(ClusterVersion.V0_4_0);
+  }
+
+  @Test
+  void knownIssueKeysWithOneHashCodeShareAPartitionOfAnOlderCluster() {
+    assertThat(partitionsOfCollidingKeys(ClusterVersion.NEWEST)).as("the control").isGreaterThan(1);
+    long partitionCount = partitionsOfCollidingKeys(ClusterVersion.V0_3_1);
+
+    assertThatThrownBy(() -> assertThat(partitionCount).isGreaterThan(1))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static long partitionsOfCollidingKeys(int version) {
+    Partitioner partitioner = founded(1, version).partitioner();
+    return IntStream.range(16, 32)
+        .mapToObj(bits -> Integer.toBinaryString(bits).replace("0", "Aa").replace("1", "BB"))
+        .map(partitioner::partitionOf)
+        .distinct()
+        .count();
   }
 
   @Test
