@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
@@ -64,6 +65,7 @@ public final class HashDisk implements Disk, Closeable {
   private volatile long horizonMillis;
   private volatile Instant lastFullCompaction;
   private FatalException failure;
+  private long openingMillis;
 
   /** Until then it has only its lasting records and its notes, which are kept apart. */
   private boolean isLoaded;
@@ -86,6 +88,7 @@ public final class HashDisk implements Disk, Closeable {
   }
 
   private HashDisk load(long heapBytes) throws IOException {
+    long startNanos = System.nanoTime();
     try {
       new IndexRebuild(folder.path(), segments, entries, tables, heapBytes).run(expiring);
       lastFullCompaction = folder.lastFullCompaction();
@@ -97,6 +100,7 @@ public final class HashDisk implements Disk, Closeable {
       throw refusedPage(fault);
     }
     isLoaded = true;
+    openingMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     return this;
   }
 
@@ -144,6 +148,11 @@ public final class HashDisk implements Disk, Closeable {
             .filter(kept -> !Arrays.equals(disk.read(kept.key()), kept.value()))
             .toList());
     return disk;
+  }
+
+  @Override
+  public long openingMillis() {
+    return openingMillis;
   }
 
   @Override

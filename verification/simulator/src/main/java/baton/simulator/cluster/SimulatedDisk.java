@@ -64,6 +64,9 @@ final class SimulatedDisk implements Disk {
   /** Whether it claims to have one step after another to do. */
   boolean isAlwaysBusy;
 
+  /** How long it claims that it took to open. */
+  long openingMillis;
+
   private byte[] acknowledgment;
   private int acknowledgmentCount;
   private long busyStep;
@@ -140,6 +143,11 @@ final class SimulatedDisk implements Disk {
       case SKIPPED -> atStart == now;
       case VISITED_AS_IT_IS -> now != null;
     };
+  }
+
+  @Override
+  public long openingMillis() {
+    return openingMillis;
   }
 
   @Override

@@ -298,7 +298,7 @@ public final class LeaderElect {
     }
     boolean allHere = gathered.size() + 1 >= settings.expectedWorkers() && missing().isEmpty();
     boolean knowsDisks = onDisks.size() == gathered.size() && !localStore.isOpening();
-    if ((allHere && knowsDisks) || clock.now() - lastArrivalAt >= gatheringTimeoutMillis) {
+    if ((allHere && knowsDisks) || hasWaitedEnough()) {
       gathering = false;
       List<ClusterMember> members = new ArrayList<>(List.of(self));
       // Workers on one host then share a row of the grid, whose packets need not leave it.
@@ -310,6 +310,15 @@ public final class LeaderElect {
           new StreamEndsCheck(log, logState)::runBeforeServing,
           PlacementPlanner.afterFailure(logState.roster(), members, onDisks));
     }
+  }
+
+  /**
+   * After an outage of all workers, missing members also get as long as this worker's store took to
+   * open. Theirs may still be opening, and to fetch what they hold takes several times as long.
+   */
+  private boolean hasWaitedEnough() {
+    long extraMillis = hasServed || missing().isEmpty() ? 0 : localStore.openingMillis();
+    return clock.now() - lastArrivalAt >= gatheringTimeoutMillis + extraMillis;
   }
 
   /** A worker that is missing may have stopped because the log has lost records. */

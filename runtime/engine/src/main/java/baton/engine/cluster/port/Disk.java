@@ -38,6 +38,11 @@ public interface Disk extends Store {
     return 0;
   }
 
+  /** How long it took to open when the process started. */
+  default long openingMillis() {
+    return 0;
+  }
+
   /** Applies the changes in order. The same key may come twice. */
   void write(List<Change> changes);
 

@@ -201,6 +201,10 @@ public final class LocalSnapshotStore {
     return target != null && watermarks == null;
   }
 
+  public long openingMillis() {
+    return disk.openingMillis();
+  }
+
   /** The partitions that hold something, and that layers and deltas could bring up to date. */
   public BitSet recoverable() {
     return watermarks == null
