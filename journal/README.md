@@ -115,6 +115,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [553. Sixteen machines again](553-sixteen-machines-again.md)
 - [554. A resting worker serves a quiet cluster](554-a-resting-worker-serves-a-quiet-cluster.md)
 - [562. Patience with a silent log node](562-patience-with-a-silent-log-node.md)
+- [570. Power losses on separate machines](570-power-losses-on-separate-machines.md)
 
 What these changes came to is in [the results](results/wrong-answers-0.4.0.md).
 
