@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -84,6 +85,7 @@ class BucketBasesTest {
       }
       up(application, nodes, "--topic", "copy");
       bank.audit();
+      awaitMarksBesideACopy(bucket, ofTheCopy.getFirst());
     }
   }
 
@@ -93,6 +95,24 @@ class BucketBasesTest {
         .contains("needs --bucket-endpoint");
     assertThat(Commands.run("backup", "--log", folder, "-o", folder, "--bucket", PLACE).errors())
         .contains("leave out --bucket");
+  }
+
+  /** No request comes, so only the copy's file can move the marks on again and again. */
+  private static void awaitMarksBesideACopy(BackupStore bucket, String ownFile) throws Exception {
+    String[] words = ownFile.split("-");
+    try (BackupStore.Upload file =
+        bucket.create(String.join("-", words[0], words[1], "7" + "f".repeat(15), "other-1"))) {
+      file.write(new byte[1]);
+      file.finish();
+    }
+    Set<String> positions = new HashSet<>();
+    Await.until(
+        () -> {
+          bucket.sizes().keySet().stream()
+              .filter(name -> name.startsWith(words[0]) && name.contains("-mark-"))
+              .forEach(name -> positions.add(name.split("-")[2]));
+          return positions.size() >= 5;
+        });
   }
 
   private void moveUntilMore(String text, int count, Path nodes) throws Exception {

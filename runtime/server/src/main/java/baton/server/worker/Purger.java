@@ -193,6 +193,7 @@ final class Purger {
     // files.
     long number = outlasting(reader::head).snapshot().number() + 2;
     Snapshot snapshot = purgeUntil(number, Snapshot::oldestBaseNumber);
+    long givenUpNanos = System.nanoTime();
 
     // The leader's trims miss a stream that no worker has written since. The control stream can be
     // read only from a mark.
@@ -205,7 +206,7 @@ final class Purger {
             });
     List<Integer> unpurged = outlasting(this::emptySpools);
     log.eraseTrimmed();
-    String aboutBucket = outlasting(this::purgeBucket);
+    String aboutBucket = outlasting(() -> purgeBucket(snapshot, givenUpNanos));
     return report(start.horizonMillis(), otherTopics)
         + aboutBucket
         + aboutSetAsideFiles()
@@ -228,15 +229,19 @@ final class Purger {
   }
 
   /** The leader deletes those files too, but nobody knows when. */
-  private String purgeBucket() {
+  private String purgeBucket(Snapshot earlier, long committedNanos) throws InterruptedException {
     if (!(log.bucket().orElse(null) instanceof Bucket bucket)) {
       return "";
     }
+    Thread.sleep(
+        Duration.ofMillis(settings().snapshots().trimMillis())
+            .multipliedBy(BucketNames.GRACE_PERIODS)
+            .minusNanos(System.nanoTime() - committedNanos));
     Set<String> names = bucket.sizes("").keySet();
     LogHead head = reader.head();
     // The log could else still drop that snapshot, and need the files again.
     log.secureEnd(Streams.CONTROL, new ControlRecord.LeaderProbe().toBytes());
-    BucketNames.unneeded(names, head.snapshot(), head.timeline()).forEach(bucket::delete);
+    BucketNames.unneeded(names, earlier, head.snapshot(), head.timeline()).forEach(bucket::delete);
     String ours = BucketNames.prefixOf(head.snapshot().clusterId());
     return names.stream().allMatch(file -> file.startsWith(ours))
         ? ""

@@ -5,6 +5,7 @@ import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.membership.VersionRaiser;
 import baton.engine.cluster.pending.EffectBacklog;
+import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.Provider;
@@ -74,6 +75,12 @@ final class WorkerAdmin implements Admin {
           .name("purge schedule")
           .daemon()
           .start(new PurgeSchedule(engine, self, purger, logReader, disk, codeVersions));
+      if (log.bucket().orElse(null) instanceof Bucket bucket) {
+        Thread.ofPlatform()
+            .name("copy watch")
+            .daemon()
+            .start(new CopyWatch(engine, self, purger, logReader, bucket));
+      }
     }
     this.engine = engine;
     this.departure = departure;

@@ -216,7 +216,7 @@ public final class LayeredHistory {
       }
     }
     if (log.bucket().orElse(null) instanceof Bucket bucket) {
-      BucketNames.unneeded(bucket.sizes("").keySet(), latest, Timeline.EMPTY)
+      BucketNames.unneeded(bucket.sizes("").keySet(), latest, latest, Timeline.EMPTY)
           .forEach(bucket::delete);
     }
   }

@@ -180,7 +180,7 @@ class LayeredStateTest {
     }
     assertThat(state).isEqualTo(history.stateAt(base.lastNumber()));
     Set<String> names = log.bucket().orElseThrow().sizes("").keySet();
-    assertThat(BucketNames.unneeded(names, history.latest(), Timeline.EMPTY)).isEmpty();
+    assertThat(BucketNames.unneeded(names, history.latest(), history.latest(), Timeline.EMPTY)).isEmpty();
 
     Log restored = new LayeredHistory.MemoryLog(Optional.empty());
     var _ =
@@ -188,7 +188,7 @@ class LayeredStateTest {
             .fill(restored);
     assertThat(stateIn(restored)).isEqualTo(history.stateAt(history.latest().number()));
     history.base().deltas(1).layer();
-    assertThat(BucketNames.unneeded(names, history.latest(), Timeline.EMPTY))
+    assertThat(BucketNames.unneeded(names, history.latest(), history.latest(), Timeline.EMPTY))
         .containsExactlyInAnyOrderElementsOf(names);
   }
 

@@ -6,12 +6,15 @@ import static baton.simulator.cluster.LogOracle.require;
 
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
+import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.BucketNames;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.state.Partitioner;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -33,6 +36,9 @@ final class LayerTrials {
   private final SimulatedBucket bucket;
 
   private final Set<String> everNeededFiles = new HashSet<>();
+
+  /** For each file that was given up, when. */
+  private final Map<String, Long> neededUntil = new HashMap<>();
 
   /** What the latest snapshot keeps, as of the last change to its base. */
   private List<BlobRef> needed = List.of();
@@ -73,6 +79,14 @@ final class LayerTrials {
                 !hasCopy || !everNeededFiles.contains(name),
                 "a file is deleted that a copy of the log may need");
             require(!filesOf(needed).contains(name), "a file is deleted that a kept base needs");
+            long graceMillis =
+                (long) BucketNames.GRACE_PERIODS * cluster.settings.snapshots().trimMillis();
+            // A worker's clock moves in steps of up to four ticks.
+            require(
+                !neededUntil.containsKey(name)
+                    || eventLoop.now() - neededUntil.get(name)
+                        >= (graceMillis - 4 * Settings.TICK_MILLIS) * MILLI,
+                "a file is deleted before an idle original could have objected");
           };
     }
   }
@@ -155,6 +169,7 @@ final class LayerTrials {
       return;
     }
     neededFor = latest.base();
+    filesOf(needed).forEach(name -> neededUntil.put(name, eventLoop.now()));
     needed = new ArrayList<>();
     for (Snapshot.Base base : List.of(latest.base(), latest.spare())) {
       for (BlobRef index : BaseAudit.indexesOf(base, latest, oracle::bytesOf)) {

@@ -13,10 +13,12 @@ import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.storage.BucketNames;
 import baton.engine.state.Partitions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -161,6 +163,37 @@ class LayersTest {
     purge(second);
 
     assertThat(bucket.names()).containsAll(originals);
+  }
+
+  @Test
+  void aCopyOfTheLogWaitsForTheMarkOfAnIdleOriginal() {
+    cluster.settings = cluster.settings.with("trimMillis", 5_000);
+    SimulatedBucket bucket = cluster.log.addBucket();
+    start(first);
+    add(first, 100);
+    eventLoop.runFor(30 * SECOND);
+    first.stop();
+    Set<String> originals = Set.copyOf(bucket.names());
+    String markOfTheNextPosition =
+        BucketNames.prefixOf(0, latest())
+            .replace(
+                HexFormat.of().toHexDigits(latest().position()),
+                HexFormat.of().toHexDigits(latest().position() + 1));
+    start(second);
+    add(second, 1);
+    long number = latest().number() + 2;
+    second.process().orElseThrow().post(worker -> worker.purgeBefore(number));
+    assertThat(eventLoop.runUntil(() -> latest().oldestBaseNumber() >= number, 60 * SECOND))
+        .isTrue();
+
+    eventLoop.runFor(14 * SECOND);
+    bucket.put(markOfTheNextPosition, new byte[1]);
+    eventLoop.runFor(60 * SECOND);
+
+    assertThat(bucket.names()).containsAll(originals);
+    bucket.names().remove(markOfTheNextPosition);
+    eventLoop.runFor(60 * SECOND);
+    assertThat(bucket.names()).doesNotContainAnyElementsOf(originals);
   }
 
   @Test

@@ -23,6 +23,7 @@ final class BucketKeeper {
   private final Bucket bucket;
   private final Jobs jobs;
   private final Periodic turn;
+  private final Periodic grace;
   private boolean isBusy;
 
   /** The latest that this leader has committed, or null. */
@@ -32,6 +33,9 @@ final class BucketKeeper {
 
   /** The bucket has been cleared of the bases before this number. */
   private long sweptNumber;
+
+  /** The snapshot whose earlier bases go once the grace is over, or null. */
+  private Snapshot toSweep;
 
   private long markedNumber;
 
@@ -45,6 +49,7 @@ final class BucketKeeper {
     this.bucket = bucket;
     this.jobs = jobs;
     turn = new Periodic(clock);
+    grace = new Periodic(clock);
   }
 
   void committed(Snapshot snapshot, Timeline itsTimeline) {
@@ -84,28 +89,32 @@ final class BucketKeeper {
   }
 
   private void sweep() {
-    long number = latest.oldestBaseNumber();
-    if (number <= sweptNumber) {
+    if (toSweep == null && latest.oldestBaseNumber() > sweptNumber) {
+      toSweep = latest;
+      grace.restart(BucketNames.GRACE_PERIODS * periodMillis);
+    }
+    if (toSweep == null || !grace.isDue(0)) {
       rest();
       return;
     }
     String prefix = BucketNames.prefixOf(latest.clusterId());
-    jobs.attempt(
-        () -> bucket.sizes(prefix).keySet(), names -> deleteUnneeded(names, number), this::rest);
+    jobs.attempt(() -> bucket.sizes(prefix).keySet(), this::deleteUnneeded, this::rest);
   }
 
-  private void deleteUnneeded(Set<String> names, long number) {
+  private void deleteUnneeded(Set<String> names) {
+    Snapshot earlier = toSweep;
     Snapshot snapshot = latest;
     Timeline itsTimeline = timeline;
     jobs.attempt(
         () -> {
-          List<String> old = BucketNames.unneeded(names, snapshot, itsTimeline);
+          List<String> old = BucketNames.unneeded(names, earlier, snapshot, itsTimeline);
           old.forEach(bucket::delete);
           return old.size();
         },
         count -> {
           telemetry.count("bucket_files_deleted", count);
-          sweptNumber = number;
+          sweptNumber = earlier.oldestBaseNumber();
+          toSweep = null;
           rest();
         },
         this::rest);

@@ -9,8 +9,10 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Names the files in a bucket, and says which may be deleted. A name is {@code
@@ -21,6 +23,12 @@ import java.util.regex.Pattern;
  * copy of the log nodes' disks has the same ID, and shows only by its other epochs.
  */
 public final class BucketNames {
+  /**
+   * A base is deleted no sooner than this many times {@code trimMillis} after it was given up. If
+   * this cluster is a copy, an idle original has by then seen its files, and written a mark.
+   */
+  public static final int GRACE_PERIODS = 3;
+
   private static final int HASH_BYTES = 12;
   private static final Pattern NAME =
       Pattern.compile("\\w+-(\\p{XDigit}{16})-(\\p{XDigit}{16})-(\\w+)-.*");
@@ -45,35 +53,44 @@ public final class BucketNames {
   }
 
   /**
-   * The files of every base before the oldest that the snapshot keeps. No later snapshot keeps an
+   * The files of every base before the oldest that a snapshot keeps. No later snapshot keeps an
    * earlier base, so even a deposed leader may delete them. Throws {@link LogUnavailable} if any
    * file is of another history, since that may still need them.
    *
+   * @param earlier committed at least {@link #GRACE_PERIODS} before the names were listed
    * @param latest committed, and the latest at some time after the names were listed
    */
   public static List<String> unneeded(
-      Collection<String> names, Snapshot latest, Timeline timeline) {
-    String ours = prefixOf(latest.clusterId());
-    List<Matcher> files =
-        names.stream()
-            .filter(name -> name.startsWith(ours))
-            .sorted()
-            .map(NAME::matcher)
-            .filter(Matcher::matches)
-            .toList();
-    for (Matcher file : files) {
-      if (!isOfThisHistory(file, latest, timeline)) {
-        throw new LogUnavailable(
-            ("no old base is deleted from the bucket, since a copy of this cluster's log, or a later"
-                    + " state of it, has written %s. Once that is stopped or has its own bucket,"
-                    + " delete its files")
-                .formatted(file.group()));
-      }
+      Collection<String> names, Snapshot earlier, Snapshot latest, Timeline timeline) {
+    if (firstOfAnotherHistory(names, latest, timeline).orElse(null) instanceof String name) {
+      throw new LogUnavailable(
+          ("no old base is deleted from the bucket, since a copy of this cluster's log, or a later"
+                  + " state of it, has written %s. Once that is stopped or has its own bucket,"
+                  + " delete its files")
+              .formatted(name));
     }
-    return files.stream()
-        .filter(file -> HexFormat.fromHexDigitsToLong(file.group(1)) < latest.oldestBaseNumber())
+    return filesOf(latest, names)
+        .filter(file -> HexFormat.fromHexDigitsToLong(file.group(1)) < earlier.oldestBaseNumber())
         .map(Matcher::group)
         .toList();
+  }
+
+  /** A file with this cluster's ID that it has not written. The snapshot is as for the above. */
+  public static Optional<String> firstOfAnotherHistory(
+      Collection<String> names, Snapshot latest, Timeline timeline) {
+    return filesOf(latest, names)
+        .filter(file -> !isOfThisHistory(file, latest, timeline))
+        .map(Matcher::group)
+        .findFirst();
+  }
+
+  private static Stream<Matcher> filesOf(Snapshot snapshot, Collection<String> names) {
+    String ours = prefixOf(snapshot.clusterId());
+    return names.stream()
+        .filter(name -> name.startsWith(ours))
+        .sorted()
+        .map(NAME::matcher)
+        .filter(Matcher::matches);
   }
 
   /** A snapshot that a founding or a restore wrote has no epoch, and old ones are forgotten. */
