@@ -19,6 +19,8 @@ import baton.steps.program.Program;
 import baton.steps.run.Programs;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -150,13 +152,25 @@ public final class LogReader {
 
   /** Reads an index or a part of the delta of that number. Throws {@link LogTrimmed}. */
   public byte[] state(long number, BlobRef blobRef) {
+    return state(number, List.of(blobRef)).getFirst();
+  }
+
+  /** Likewise for several, of that delta and later ones. */
+  List<byte[]> state(long number, List<BlobRef> blobRefs) {
     return unlessTrimmed(
-        latest -> number >= latest.oldestKeptNumber(), () -> Blobs.read(log, blobRef));
+        latest -> number >= latest.oldestKeptNumber(), () -> Blobs.read(log, blobRefs));
   }
 
   /** Reads a part of a delta, a base or a layer. Throws {@link LogTrimmed}. */
   public byte[] part(SnapshotIndex index, SnapshotPart part) {
     return unlessTrimmed(index::isKeptAt, () -> Blobs.read(log, part.blobRef()));
+  }
+
+  /** Likewise for several, which belong to those indexes. */
+  List<byte[]> parts(List<SnapshotIndex> indexes, List<BlobRef> blobRefs) {
+    return unlessTrimmed(
+        latest -> indexes.stream().allMatch(index -> index.isKeptAt(latest)),
+        () -> Blobs.read(log, blobRefs));
   }
 
   /** The index of a base's full copy, which must not be empty. Throws {@link LogTrimmed}. */
@@ -184,11 +198,28 @@ public final class LogReader {
    * A batch after the snapshot of that number, with its parts inline. Throws {@link LogTrimmed}.
    */
   public LoggedBatch input(long afterNumber, LoggedBatch logged) {
-    List<byte[]> parts =
+    return input(afterNumber, List.of(logged)).getFirst();
+  }
+
+  /** Likewise for several, with one read of each stream. */
+  public List<LoggedBatch> input(long afterNumber, List<LoggedBatch> batches) {
+    List<BlobRef> apart =
+        batches.stream().flatMap(each -> partsOf(each, BlobRef.class).stream()).toList();
+    Iterator<byte[]> read =
         unlessTrimmed(
-            latest -> afterNumber >= latest.oldestInputNumber(),
-            () -> Blobs.readPayloads(log, logged.parts()));
-    return logged.withParts(parts.stream().<Payload>map(Payload.InlinePayload::new).toList());
+                latest -> afterNumber >= latest.oldestInputNumber(), () -> Blobs.read(log, apart))
+            .iterator();
+    List<LoggedBatch> whole = new ArrayList<>();
+    for (LoggedBatch each : batches) {
+      List<Payload> parts = new ArrayList<>(partsOf(each, Payload.InlinePayload.class));
+      partsOf(each, BlobRef.class).forEach(_ -> parts.add(new Payload.InlinePayload(read.next())));
+      whole.add(each.withParts(parts));
+    }
+    return whole;
+  }
+
+  private static <T extends Payload> List<T> partsOf(LoggedBatch batch, Class<T> kind) {
+    return batch.parts().stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
   /** A read of a trimmed record fails like any other, so only the latest snapshot can tell. */

@@ -1,22 +1,28 @@
 package baton.server.archive;
 
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.cluster.storage.TransferSteps;
 import baton.engine.state.Change;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Gives access by number to the snapshots that the log still keeps. It goes back from the latest,
  * since each delta's index names the snapshot before it.
  */
 public final class RetainedSnapshots {
+  private static final int INDEX_READ_BYTES = 512 << 10;
+
   private final LogReader log;
   private final Snapshot latest;
 
@@ -27,6 +33,9 @@ public final class RetainedSnapshots {
   private final List<Snapshot> anchors = new ArrayList<>();
 
   private SnapshotIndex lastRead;
+
+  /** The indexes of the deltas that follow the last that was read. */
+  private final Queue<byte[]> following = new ArrayDeque<>();
 
   /** Of the latest snapshot's base, or null until they are needed. */
   private List<SnapshotIndex> baseIndexes;
@@ -44,16 +53,27 @@ public final class RetainedSnapshots {
   /** The changes between the snapshot of that number and the one before. */
   public SnapshotIndex delta(long number) {
     if (lastRead == null || lastRead.number() != number) {
-      long back = latest.number() - number;
-      while (anchors.size() <= back / SnapshotIndex.REACH) {
-        anchors.add(get(anchors.getLast().number() - SnapshotIndex.REACH));
+      boolean isNext = lastRead != null && lastRead.number() == number - 1;
+      if (!isNext || following.isEmpty()) {
+        List<byte[]> read = log.state(number, indexesFrom(number, isNext ? INDEX_READ_BYTES : 1));
+        following.clear();
+        following.addAll(read);
       }
-      Snapshot anchor = anchors.get((int) (back / SnapshotIndex.REACH));
-      lastRead =
-          SnapshotIndex.CODEC.decode(
-              log.state(number, anchor.recentIndexes().get((int) (back % SnapshotIndex.REACH))));
+      lastRead = SnapshotIndex.CODEC.decode(following.remove());
     }
     return lastRead;
+  }
+
+  /** That delta's, and as many of the next as have about that size and share its anchor. */
+  private List<BlobRef> indexesFrom(long number, int bytes) {
+    long back = latest.number() - number;
+    while (anchors.size() <= back / SnapshotIndex.REACH) {
+      anchors.add(get(anchors.getLast().number() - SnapshotIndex.REACH));
+    }
+    Snapshot anchor = anchors.get((int) (back / SnapshotIndex.REACH));
+    List<BlobRef> newestFirst =
+        anchor.recentIndexes().subList(0, (int) (back % SnapshotIndex.REACH) + 1);
+    return TransferSteps.of(newestFirst.reversed(), BlobRef::length, bytes).getFirst();
   }
 
   /** The newest that holds no position from that one on. Empty if it has been trimmed. */
@@ -82,26 +102,40 @@ public final class RetainedSnapshots {
   }
 
   /**
-   * Likewise for a visitor that may take longer than the log keeps its deltas. It then goes on with
-   * the layers that have replaced them, and so to a later state. An index may be left half visited.
+   * Visits the changes of the parts that are wanted, in the same order. It reads ahead, so it asks
+   * about a part some time before its turn, and again then.
+   */
+  public void forEachChunk(Predicate<SnapshotPart> isWanted, Consumer<List<Change>> visitor) {
+    try (ReadAhead ahead = new ReadAhead(log)) {
+      forEachIndex(index -> addParts(index, isWanted, visitor, ahead));
+      ahead.finish();
+    }
+  }
+
+  /**
+   * Visits all chunks for a visitor that may take longer than the log keeps its deltas. It then
+   * goes on with the layers that have replaced them, and so to a later state. An index may be left
+   * half visited.
    *
    * @return the head whose state it has visited
    */
-  public static LogHead forEachIndexCatchingUp(
-      LogReader log, LogHead first, BiConsumer<RetainedSnapshots, SnapshotIndex> visitor) {
+  public static LogHead forEachChunkCatchingUp(
+      LogReader log, LogHead first, Consumer<List<Change>> visitor) {
     long[] reached = {0};
     for (LogHead head = first; ; ) {
       RetainedSnapshots snapshots = new RetainedSnapshots(log, head.snapshot());
       Snapshot.Base base = head.snapshot().base();
-      Consumer<SnapshotIndex> visit =
-          index -> {
-            visitor.accept(snapshots, index);
-            reached[0] = index.number();
-          };
-      try {
+      try (ReadAhead ahead = new ReadAhead(log)) {
+        Consumer<SnapshotIndex> visit =
+            index -> {
+              addParts(index, _ -> true, visitor, ahead);
+              ahead.then(() -> reached[0] = index.number());
+            };
         (reached[0] == 0 ? snapshots.baseIndexes() : log.layersAfter(reached[0], base))
             .forEach(visit);
+        ahead.finish(); // A delta that is gone must not make it read the base again.
         snapshots.forEachDeltaAfter(Math.max(reached[0], base.lastNumber()), visit);
+        ahead.finish();
         return head;
       } catch (LogTrimmed trimmed) {
         head =
@@ -109,6 +143,25 @@ public final class RetainedSnapshots {
                 .filter(later -> later.snapshot().base().number() == base.number())
                 .filter(later -> later.code().equals(first.code()))
                 .orElseThrow(() -> trimmed);
+      }
+    }
+  }
+
+  private static void addParts(
+      SnapshotIndex index,
+      Predicate<SnapshotPart> isWanted,
+      Consumer<List<Change>> visitor,
+      ReadAhead ahead) {
+    for (SnapshotPart part : index.parts()) {
+      if (isWanted.test(part)) {
+        ahead.add(
+            index,
+            part,
+            bytes -> {
+              if (isWanted.test(part)) {
+                visitor.accept(Chunk.decode(bytes));
+              }
+            });
       }
     }
   }

@@ -9,18 +9,22 @@ import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.cluster.storage.TransferSteps;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.archive.LogTrimmed;
+import baton.server.archive.ReadAhead;
 import baton.server.archive.RetainedSnapshots;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +36,7 @@ public final class Backup {
   static final int DELTAS_IN_A_SEGMENT = 256;
 
   private static final int TRIES = 3;
+  private static final int INPUT_READ_BYTES = 2 << 20;
 
   /**
    * What a run has done.
@@ -293,7 +298,7 @@ public final class Backup {
   private BackupListing.Stored writeChanges(String name, SnapshotIndex index) throws IOException {
     try (BackupFolder.Draft file = folder.create(name)) {
       file.expect(index.parts().stream().mapToLong(part -> part.blobRef().length()).sum());
-      addChanges(file, index);
+      copyAhead(ahead -> addChanges(file, index, ahead));
       return file.finish();
     }
   }
@@ -304,12 +309,7 @@ public final class Backup {
       try (BackupFolder.Draft file = folder.create("deltas-" + first + "-" + last)) {
         Snapshot start = snapshots.get(first);
         add(file, new BackupRecord.Cut(start));
-        for (long number = first + 1; number <= last; number++) {
-          SnapshotIndex delta = snapshots.delta(number);
-          addInput(file, delta);
-          addChanges(file, delta);
-          add(file, new BackupRecord.Cut(snapshots.get(number)));
-        }
+        copyAhead(ahead -> addDeltas(file, start.number(), last, ahead));
         segments.add(
             new BackupListing.Segment(
                 file.finish(), first, last, start.position(), snapshots.get(last).position()));
@@ -317,25 +317,64 @@ public final class Backup {
     }
   }
 
-  private void addInput(BackupFolder.Draft file, SnapshotIndex delta) throws IOException {
+  private void addDeltas(BackupFolder.Draft file, long after, long last, ReadAhead ahead) {
+    for (long number = after + 1; number <= last; number++) {
+      SnapshotIndex delta = snapshots.delta(number);
+      ahead.then(() -> addInput(file, delta));
+      addChanges(file, delta, ahead);
+      BackupRecord cut = new BackupRecord.Cut(snapshots.get(number));
+      ahead.then(() -> addInTurn(file, cut));
+    }
+  }
+
+  private void copyAhead(Consumer<ReadAhead> copy) throws IOException {
+    try (ReadAhead ahead = new ReadAhead(log)) {
+      copy.accept(ahead);
+      ahead.finish();
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+  }
+
+  private void addInput(BackupFolder.Draft file, SnapshotIndex delta) {
     long after = delta.previous().number();
     if (delta.batches().equals(BlobRef.NONE) || after < head.snapshot().oldestInputNumber()) {
       return;
     }
     try {
-      for (LoggedBatch logged :
-          SnapshotIndex.Batches.CODEC.decode(log.state(delta.number(), delta.batches())).all()) {
-        add(file, new BackupRecord.Input(log.input(after, logged)));
+      List<LoggedBatch> all =
+          SnapshotIndex.Batches.CODEC.decode(log.state(delta.number(), delta.batches())).all();
+      for (List<LoggedBatch> some : TransferSteps.of(all, Backup::bytesApart, INPUT_READ_BYTES)) {
+        log.input(after, some).forEach(each -> addInTurn(file, new BackupRecord.Input(each)));
       }
     } catch (LogTrimmed meanwhile) {
       // The delta still restores the end of this interval.
     }
   }
 
-  private void addChanges(BackupFolder.Draft file, SnapshotIndex index) throws IOException {
+  private static int bytesApart(LoggedBatch batch) {
+    return BlobRef.among(batch.parts().stream()).stream().mapToInt(BlobRef::length).sum();
+  }
+
+  private void addChanges(BackupFolder.Draft file, SnapshotIndex index, ReadAhead ahead) {
     for (SnapshotPart part : index.parts()) {
-      byte[] bytes = log.part(index, part);
-      add(file, new BackupRecord.Changes(new Chunk(part.partitions(), bytes, part.plainBytes())));
+      ahead.add(
+          index,
+          part,
+          bytes ->
+              addInTurn(
+                  file,
+                  new BackupRecord.Changes(
+                      new Chunk(part.partitions(), bytes, part.plainBytes()))));
+    }
+  }
+
+  /** Only within {@link #copyAhead}, which unwraps its failure. */
+  private void addInTurn(BackupFolder.Draft file, BackupRecord item) {
+    try {
+      add(file, item);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

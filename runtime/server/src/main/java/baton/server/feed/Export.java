@@ -2,11 +2,11 @@ package baton.server.feed;
 
 import baton.abi.EntityType;
 import baton.engine.cluster.port.Disk;
-import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
+import baton.server.archive.LogTrimmed;
 import baton.server.archive.RetainedSnapshots;
 import baton.server.disk.HashDisk;
 import baton.server.files.DurableFiles;
@@ -37,6 +37,9 @@ import java.util.stream.Stream;
 public final class Export {
   private static final String SUFFIX = ".jsonl";
   private static final String DRAFT_SUFFIX = ".draft";
+
+  /** A purge writes two bases. */
+  private static final int TRIES = 3;
 
   /** No class can have this name. */
   public static final String UNREADABLE = "unreadable-entities";
@@ -72,7 +75,42 @@ public final class Export {
   public static Result write(
       LogReader log, LogHead head, Set<String> classes, Path folder, boolean allowsUnreadable)
       throws IOException {
-    Program program = log.program(head.code());
+    return write(log, head, log.program(head.code()), classes, folder, allowsUnreadable);
+  }
+
+  /** A new base does not say which keys have been deleted, so after one it begins anew. */
+  static Result write(
+      LogReader log,
+      LogHead first,
+      Program program,
+      Set<String> classes,
+      Path folder,
+      boolean allowsUnreadable)
+      throws IOException {
+    LogHead head = first;
+    for (int tries = 1; ; tries++) {
+      try {
+        return writeFrom(log, head, program, classes, folder, allowsUnreadable);
+      } catch (LogTrimmed trimmed) {
+        if (tries == TRIES) {
+          throw trimmed;
+        }
+        head =
+            log.awaitSnapshot()
+                .filter(later -> later.code().equals(first.code()))
+                .orElseThrow(() -> trimmed);
+      }
+    }
+  }
+
+  private static Result writeFrom(
+      LogReader log,
+      LogHead head,
+      Program program,
+      Set<String> classes,
+      Path folder,
+      boolean allowsUnreadable)
+      throws IOException {
     Set<String> leftOut = new HashSet<>(classesOf(program));
     leftOut.removeAll(classes);
     Predicate<StateKey> isWanted =
@@ -98,16 +136,13 @@ public final class Export {
 
   private static LogHead merge(
       LogReader log, LogHead head, Predicate<StateKey> isWanted, HashDisk store) {
-    return RetainedSnapshots.forEachIndexCatchingUp(
+    return RetainedSnapshots.forEachChunkCatchingUp(
         log,
         head,
-        (snapshots, index) -> {
-          for (SnapshotPart part : index.parts()) {
-            List<Change> changes = snapshots.changes(index, part);
-            changes.removeIf(
-                change -> change.isRequest() || !isWanted.test(StateKey.decode(change.key())));
-            store.write(changes);
-          }
+        changes -> {
+          changes.removeIf(
+              change -> change.isRequest() || !isWanted.test(StateKey.decode(change.key())));
+          store.write(changes);
         });
   }
 

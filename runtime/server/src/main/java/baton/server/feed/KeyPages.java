@@ -119,15 +119,12 @@ public final class KeyPages {
   /** Returns where the next page begins. */
   private Optional<Cursor> read(BiConsumer<String, byte[]> visitor) {
     end = new Cursor(affordableEndPartition(), "");
-    snapshots.forEachIndex(
-        index -> {
-          for (SnapshotPart part : index.parts()) {
-            int first = part.partitions().nextSetBit(from.partition);
-            if (first >= 0 && new Cursor(first, "").compareTo(end) < 0) {
-              snapshots.changes(index, part).forEach(this::take);
-            }
-          }
-        });
+    snapshots.forEachChunk(
+        part -> {
+          int first = part.partitions().nextSetBit(from.partition);
+          return first >= 0 && new Cursor(first, "").compareTo(end) < 0;
+        },
+        changes -> changes.forEach(this::take));
     held.forEach(
         (place, state) -> {
           if (state != null) {

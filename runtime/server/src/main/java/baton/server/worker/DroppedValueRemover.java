@@ -186,16 +186,14 @@ final class DroppedValueRemover {
 
   /** Visits the changes to entities that make up the snapshot or a later one, oldest first. */
   private void forEachWrite(LogHead head, BiConsumer<StateKey, Change> visitor) {
-    RetainedSnapshots.forEachIndexCatchingUp(
+    RetainedSnapshots.forEachChunkCatchingUp(
         reader,
         head,
-        (snapshots, index) -> {
-          for (SnapshotPart part : index.parts()) {
-            for (Change change : snapshots.changes(index, part)) {
-              StateKey name = StateKey.decode(change.key());
-              if (name.isEntity()) {
-                visitor.accept(name, change);
-              }
+        changes -> {
+          for (Change change : changes) {
+            StateKey name = StateKey.decode(change.key());
+            if (name.isEntity()) {
+              visitor.accept(name, change);
             }
           }
         });

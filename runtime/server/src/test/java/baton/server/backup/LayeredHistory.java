@@ -46,14 +46,15 @@ import java.util.stream.Stream;
 
 /**
  * Writes random deltas, layers and bases as a cluster would, and trims and deletes at once all that
- * it may. Each delta is one position, and each value is the number of the delta that wrote it.
+ * it may. Each delta is one position, and each value is the number of the delta that wrote it,
+ * modulo 256.
  */
 public final class LayeredHistory {
   /** So small that a layer has most keys several times. */
   private static final int STEP_BYTES = 300;
 
   /** It trims exactly. */
-  public static final class MemoryLog implements Log {
+  public static class MemoryLog implements Log {
     private final List<List<byte[]>> streams =
         Stream.<List<byte[]>>generate(ArrayList::new).limit(Streams.COUNT).toList();
     private final long[] starts = new long[Streams.COUNT];
@@ -64,14 +65,14 @@ public final class LayeredHistory {
     }
 
     @Override
-    public long[] append(int stream, List<byte[]> records) {
+    public synchronized long[] append(int stream, List<byte[]> records) {
       int first = streams.get(stream).size();
       streams.get(stream).addAll(records);
       return LongStream.range(first, first + records.size()).toArray();
     }
 
     @Override
-    public List<byte[]> read(int stream, long[] offsets) {
+    public synchronized List<byte[]> read(int stream, long[] offsets) {
       if (offsets[0] < starts[stream]) {
         throw new LogUnavailable("it is trimmed");
       }
@@ -79,14 +80,14 @@ public final class LayeredHistory {
     }
 
     @Override
-    public List<Entry> readFrom(int stream, long offset) {
+    public synchronized List<Entry> readFrom(int stream, long offset) {
       return LongStream.range(offset, streams.get(stream).size())
           .mapToObj(at -> new Entry(at, streams.get(stream).get((int) at)))
           .toList();
     }
 
     @Override
-    public void trim(int stream, long beforeOffset) {
+    public synchronized void trim(int stream, long beforeOffset) {
       starts[stream] = Math.max(starts[stream], beforeOffset);
     }
 
@@ -175,7 +176,7 @@ public final class LayeredHistory {
     int number = states.size();
     Map<StateKey, Integer> delta = new HashMap<>();
     for (int i = 0; i < 30; i++) {
-      delta.put(new StateKey("A", "k" + random.nextInt(300)), i % 5 == 0 ? null : number);
+      delta.put(new StateKey("A", "k" + random.nextInt(300)), i % 5 == 0 ? null : number % 256);
     }
     Map<StateKey, Integer> state = new HashMap<>(states.getLast());
     delta.forEach((key, value) -> state.compute(key, (_, _) -> value));

@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,24 +134,25 @@ class LayeredStateTest {
     assertThat(stateIn(history.log)).isEqualTo(history.stateAt(history.latest().number()));
   }
 
-  @Test
-  void aReaderThatTheTrimsOvertakeEndsAtALaterSnapshot() {
-    history.deltas(3).base().deltas(3).layer().deltas(3);
+  /** So many deltas are more than it reads ahead, so the trims come at every stage. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 10, 30, 60})
+  void aReaderThatTheTrimsOvertakeEndsAtALaterSnapshot(int chunksBeforeTheTrims) {
+    history.deltas(3).base().deltas(3).layer().deltas(400);
     LogReader reader = readerOf(history.log);
     LogHead first = reader.head();
     Map<StateKey, Integer> state = new HashMap<>();
+    AtomicInteger chunkCount = new AtomicInteger();
 
     LogHead last =
-        RetainedSnapshots.forEachIndexCatchingUp(
+        RetainedSnapshots.forEachChunkCatchingUp(
             reader,
             first,
-            (snapshots, index) -> {
-              if (index.number() == first.snapshot().number() - 1) {
+            changes -> {
+              if (chunkCount.incrementAndGet() == chunksBeforeTheTrims) {
                 history.deltas(2).layer().deltas(2).layer();
               }
-              index
-                  .parts()
-                  .forEach(part -> LayeredHistory.apply(snapshots.changes(index, part), state));
+              LayeredHistory.apply(changes, state);
             });
 
     assertThat(last.snapshot()).isEqualTo(history.latest()).isNotEqualTo(first.snapshot());
@@ -180,7 +182,8 @@ class LayeredStateTest {
     }
     assertThat(state).isEqualTo(history.stateAt(base.lastNumber()));
     Set<String> names = log.bucket().orElseThrow().sizes("").keySet();
-    assertThat(BucketNames.unneeded(names, history.latest(), history.latest(), Timeline.EMPTY)).isEmpty();
+    assertThat(BucketNames.unneeded(names, history.latest(), history.latest(), Timeline.EMPTY))
+        .isEmpty();
 
     Log restored = new LayeredHistory.MemoryLog(Optional.empty());
     var _ =
@@ -234,11 +237,7 @@ class LayeredStateTest {
     LogReader reader = readerOf(log);
     RetainedSnapshots snapshots = new RetainedSnapshots(reader, reader.head().snapshot());
     Map<StateKey, Integer> state = new HashMap<>();
-    snapshots.forEachIndex(
-        index ->
-            index
-                .parts()
-                .forEach(part -> LayeredHistory.apply(snapshots.changes(index, part), state)));
+    snapshots.forEachChunk(_ -> true, changes -> LayeredHistory.apply(changes, state));
     return state;
   }
 

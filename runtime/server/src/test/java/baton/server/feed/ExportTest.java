@@ -8,6 +8,9 @@ import baton.abi.EntityType;
 import baton.engine.state.Change;
 import baton.engine.state.Partitioner;
 import baton.engine.state.StateKey;
+import baton.server.archive.LogHead;
+import baton.server.archive.LogReader;
+import baton.server.backup.LayeredHistory;
 import baton.server.disk.HashDisk;
 import baton.steps.Host;
 import baton.steps.Runner;
@@ -15,10 +18,13 @@ import baton.steps.UnreadableState;
 import baton.steps.calls.JsonWriter;
 import baton.steps.program.Program;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -113,6 +119,25 @@ class ExportTest {
     @Override
     public StateTest newDroppedWaitTest() {
       return (_, _, _) -> state.equals("cancelled");
+    }
+  }
+
+  @Test
+  void anExportThatANewBaseOvertakesBeginsAnew() throws IOException {
+    LayeredHistory history = new LayeredHistory(Optional.empty()).deltas(3).base().deltas(3);
+    LogReader log = new LogReader(history.log, Duration.ZERO);
+    LogHead first = log.head();
+    history.layer().deltas(3).layer().deltas(3);
+    LogHead second = log.head();
+    history.base().deltas(3).base().deltas(3);
+
+    for (LogHead head : List.of(first, second)) {
+      Path empty = Files.createTempDirectory(folder, "export");
+      Export.Result result = Export.write(log, head, TILLS, Set.of(), empty, true);
+
+      assertThat(result.head().snapshot()).isEqualTo(history.latest());
+      assertThat(result.counts().values())
+          .containsExactly((long) history.stateAt(history.latest().number()).size());
     }
   }
 
