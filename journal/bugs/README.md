@@ -11,6 +11,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 
 - [A resting worker refused the calls of an idle cluster](resting-worker-refused-calls.md), which no release had
 - [A float in a result was rounded twice, and other finds in the walker of values](../results/test-of-client-values.md)
+- [A copy of the log deleted the bases of an idle original](../556-a-copy-beside-an-idle-original.md), before 0.4.0 was released
 - [Log nodes ran out of memory on a TLS alert](old-port.md)
 
 ## The bugs of 0.3.0, and those that their fixes caused
