@@ -41,3 +41,5 @@ We did not let an idle leader write a mark by itself. A deposed leader would do 
 
 The simulator now fails any seed that deletes a file within the grace, and a planted bug that removes the grace is caught at seed 2. The planted bug that deletes the spare's files is caught at seed 181, of a limit of 1,000.
 `LayersTest` gives a copy the original's mark after 14 s. `BucketBasesTest` puts a copy's file beside a real idle cluster, and waits for its marks.
+
+We also ran it once on real processes, with the defaults: an idle cluster, and a copy of its folder in another network namespace that shared its SeaweedFS. The copy was purged at once. The original warned after 12 s, the copy refused to delete, and no file was lost.

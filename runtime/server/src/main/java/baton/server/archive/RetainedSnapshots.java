@@ -106,7 +106,7 @@ public final class RetainedSnapshots {
    * about a part some time before its turn, and again then.
    */
   public void forEachChunk(Predicate<SnapshotPart> isWanted, Consumer<List<Change>> visitor) {
-    try (ReadAhead ahead = new ReadAhead(log)) {
+    try (PartPrefetcher ahead = new PartPrefetcher(log)) {
       forEachIndex(index -> addParts(index, isWanted, visitor, ahead));
       ahead.finish();
     }
@@ -125,7 +125,7 @@ public final class RetainedSnapshots {
     for (LogHead head = first; ; ) {
       RetainedSnapshots snapshots = new RetainedSnapshots(log, head.snapshot());
       Snapshot.Base base = head.snapshot().base();
-      try (ReadAhead ahead = new ReadAhead(log)) {
+      try (PartPrefetcher ahead = new PartPrefetcher(log)) {
         Consumer<SnapshotIndex> visit =
             index -> {
               addParts(index, _ -> true, visitor, ahead);
@@ -151,7 +151,7 @@ public final class RetainedSnapshots {
       SnapshotIndex index,
       Predicate<SnapshotPart> isWanted,
       Consumer<List<Change>> visitor,
-      ReadAhead ahead) {
+      PartPrefetcher ahead) {
     for (SnapshotPart part : index.parts()) {
       if (isWanted.test(part)) {
         ahead.add(

@@ -3,6 +3,6 @@
  * no worker and writes nothing, so it adds nothing to a request's path. Everything here blocks.
  *
  * <p>Each delta's index names the snapshot before it, which is how a reader walks back. Whoever
- * reads all of the state fetches its parts through {@link baton.server.archive.ReadAhead}.
+ * reads all of the state fetches its parts through {@link baton.server.archive.PartPrefetcher}.
  */
 package baton.server.archive;

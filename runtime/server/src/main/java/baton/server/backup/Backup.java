@@ -13,7 +13,7 @@ import baton.engine.cluster.storage.TransferSteps;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.archive.LogTrimmed;
-import baton.server.archive.ReadAhead;
+import baton.server.archive.PartPrefetcher;
 import baton.server.archive.RetainedSnapshots;
 import java.io.Closeable;
 import java.io.IOException;
@@ -317,7 +317,7 @@ public final class Backup {
     }
   }
 
-  private void addDeltas(BackupFolder.Draft file, long after, long last, ReadAhead ahead) {
+  private void addDeltas(BackupFolder.Draft file, long after, long last, PartPrefetcher ahead) {
     for (long number = after + 1; number <= last; number++) {
       SnapshotIndex delta = snapshots.delta(number);
       ahead.then(() -> addInput(file, delta));
@@ -327,8 +327,8 @@ public final class Backup {
     }
   }
 
-  private void copyAhead(Consumer<ReadAhead> copy) throws IOException {
-    try (ReadAhead ahead = new ReadAhead(log)) {
+  private void copyAhead(Consumer<PartPrefetcher> copy) throws IOException {
+    try (PartPrefetcher ahead = new PartPrefetcher(log)) {
       copy.accept(ahead);
       ahead.finish();
     } catch (UncheckedIOException failure) {
@@ -356,7 +356,7 @@ public final class Backup {
     return BlobRef.among(batch.parts().stream()).stream().mapToInt(BlobRef::length).sum();
   }
 
-  private void addChanges(BackupFolder.Draft file, SnapshotIndex index, ReadAhead ahead) {
+  private void addChanges(BackupFolder.Draft file, SnapshotIndex index, PartPrefetcher ahead) {
     for (SnapshotPart part : index.parts()) {
       ahead.add(
           index,

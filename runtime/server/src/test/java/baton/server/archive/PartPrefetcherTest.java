@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class ReadAheadTest {
+class PartPrefetcherTest {
   @TempDir Path folder;
   private Bucket bucket;
   private Log log;
@@ -55,7 +55,7 @@ class ReadAheadTest {
     for (int i = 0; i < 300; i++) {
       List<byte[]> some = new ArrayList<>();
       for (int count = random.nextInt(1, 5); count > 0; count--) {
-        some.add(new byte[i == 100 ? ReadAhead.MAX_BYTES + 1 : 4 << random.nextInt(17)]);
+        some.add(new byte[i == 100 ? PartPrefetcher.MAX_BYTES + 1 : 4 << random.nextInt(17)]);
         random.nextBytes(some.getLast());
       }
       List<BlobRef> written =
@@ -64,11 +64,11 @@ class ReadAheadTest {
     }
     List<Integer> checksums = new ArrayList<>();
 
-    try (ReadAhead ahead = new ReadAhead(readerOf(log))) {
+    try (PartPrefetcher ahead = new PartPrefetcher(readerOf(log))) {
       for (int i = 0; i < all.size(); i++) {
         ahead.add(index, partAt(all.get(i)), bytes -> checksums.add(Blobs.checksum(bytes, 0)));
         assertThat(all.subList(checksums.size(), i + 1).stream().mapToInt(BlobRef::length).sum())
-            .isLessThanOrEqualTo(ReadAhead.MAX_BYTES);
+            .isLessThanOrEqualTo(PartPrefetcher.MAX_BYTES);
       }
       ahead.then(() -> assertThat(checksums).hasSameSizeAs(all));
       ahead.finish();
@@ -94,7 +94,7 @@ class ReadAheadTest {
         };
     List<Integer> got = new ArrayList<>();
 
-    try (ReadAhead ahead = new ReadAhead(readerOf(slow))) {
+    try (PartPrefetcher ahead = new PartPrefetcher(readerOf(slow))) {
       for (int i = 0; i < 40; i++) {
         BlobRef blob = Blobs.write(slow, Streams.input(i % 4), new byte[] {(byte) i});
         ahead.add(index, partAt(blob), bytes -> got.add((int) bytes[0]));
@@ -115,7 +115,7 @@ class ReadAheadTest {
     bucket.delete(all.get(3).file());
     List<Integer> got = new ArrayList<>();
 
-    try (ReadAhead ahead = new ReadAhead(readerOf(log))) {
+    try (PartPrefetcher ahead = new PartPrefetcher(readerOf(log))) {
       all.forEach(blob -> ahead.add(index, partAt(blob), bytes -> got.add((int) bytes[0])));
 
       assertThatThrownBy(ahead::finish)

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * <p>It holds at most {@link #MAX_BYTES} and one more part. A read that fails throws at the turn of
  * its first part, so nothing after a gap is handed over.
  */
-public final class ReadAhead implements AutoCloseable {
+public final class PartPrefetcher implements AutoCloseable {
   /** As they are stored, which is compressed. */
   static final int MAX_BYTES = 8 << 20;
 
@@ -59,7 +59,7 @@ public final class ReadAhead implements AutoCloseable {
   private long unsentBytes;
   private volatile boolean isClosed;
 
-  public ReadAhead(LogReader log) {
+  public PartPrefetcher(LogReader log) {
     this.log = log;
   }
 
