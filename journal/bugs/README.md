@@ -13,6 +13,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A float in a result was rounded twice, and other finds in the walker of values](../results/test-of-client-values.md)
 - [A copy of the log deleted the bases of an idle original](../556-a-copy-beside-an-idle-original.md), before 0.4.0 was released
 - [Log nodes ran out of memory on a TLS alert](old-port.md)
+- [A leader with bad links was taken back at once](leader-with-bad-links-was-taken-back.md)
 
 ## The bugs of 0.3.0, and those that their fixes caused
 

@@ -61,6 +61,13 @@ class FaultCampaignTest {
     assertThat(report.totals().get("straggler_stalled")).isPositive();
   }
 
+  /** In this seed the next leader took it back at once, and served nobody for 10 s more. */
+  @Test
+  void aLeaderThatStepsDownForItsLinksStaysOut() {
+    assertThat(new FaultCampaign().withLastingFaults().run(Seeds.only(10_005_185)).failures())
+        .isEmpty();
+  }
+
   @Test
   void entitiesMayBeSmallAtTimesAndLargeAtOthers() {
     assertThat(new FaultCampaign().withSizes().run(Seeds.first(30)).failures()).isEmpty();

@@ -201,6 +201,10 @@ public final class Joiner {
   }
 
   private void apply() {
+    // The winner of the next claim takes all that ask, and would have to find the bad links anew.
+    if (membership.hasFailedAsLeader() && membership.wasDismissed() && declinesToLead()) {
+      return;
+    }
     if (membership.hasAcceptedLog() && !isDiskStalled()) {
       peerSender.send(leader, application());
     }
