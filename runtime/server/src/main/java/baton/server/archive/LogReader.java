@@ -74,8 +74,8 @@ public final class LogReader {
    * comes, as when no worker runs.
    */
   public Optional<LogHead> awaitSnapshot() {
-    long startNanos = System.nanoTime();
     LogHead head = head();
+    long startNanos = System.nanoTime(); // The first head may take long, and is no wait.
     for (long wanted = head.nextPosition();
         head.snapshot().position() < wanted || !head.isSnapshotChecked();
         head = poll()) {
@@ -91,8 +91,8 @@ public final class LogReader {
    * nothing else. If that does not come, as when no worker runs, the head has unsettled batches.
    */
   public LogHead awaitSettled() {
-    long startNanos = System.nanoTime();
     LogHead head = head();
+    long startNanos = System.nanoTime(); // The first head may take long, and is no wait.
     for (long wanted = head.nextPosition(); head.endPosition() < wanted; head = poll()) {
       if (System.nanoTime() - startNanos > Math.min(timeout.toNanos(), SNAPSHOT_TIMEOUT_NANOS)) {
         return head();
