@@ -9,7 +9,8 @@ After [a rest had failed CI](554-a-resting-worker-serves-a-quiet-cluster.md), we
 | A lane had 2,000 ports. One server in their middle left no thousand in a row, and the search had no end | No | A lane has 3,000. |
 | `SchedulerPlantedBugsTest` took 15 minutes, and the runner ends a JVM after 30 | No | It runs in four shards, which start before the other tests in memory. |
 | `RollingUpgradeTest` counts a call that takes 10 s as failed | Once, with four clusters on four cores. The engine's turns took 300 ms, and Kafka's controller fell behind | None: it is that test's limit. |
-| The fault harness and `baton bench` wait 150 to 180 s for `/readyz`, which a third rest in a row outlasts | No | None. |
+| The fault harness waits 150 to 180 s for `/readyz` after each fault, which a third rest in a row outlasts | Yes, in `RealClusterTest` | A resting worker counts as serving while it takes calls. The limits are the same. |
+| `baton bench` waits 180 s for `/readyz`, once, at its start | No | None. |
 
 There are eight lanes now, and not ten. That makes room for the ports, and puts a fifth fewer clusters on the cores. We have not measured what it gains, or what it costs in time.
 

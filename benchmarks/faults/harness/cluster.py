@@ -144,7 +144,11 @@ class Cluster:
         return sorted(self.logs, key=lambda node: node is not controller)
 
     def serves(self, node):
-        return " serves" in node.since_start() if node.is_log else self.ask(node, "/readyz")[0] == 200
+        """A rest may last 15 minutes, so a resting worker counts while it takes calls. Only the second probe passes it."""
+        if node.is_log:
+            return " serves" in node.since_start()
+        status, text = self.ask(node, "/readyz")
+        return status == 200 or ("resting" in text and self.ask(node, "/readyz?once")[0] == 200)
 
     def await_workers(self, seconds):
         """Returns as soon as the workers serve, for which they need only two log nodes."""
