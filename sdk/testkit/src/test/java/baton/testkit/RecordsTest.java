@@ -23,6 +23,8 @@ class RecordsTest {
         void add(long more) { cents = Math.addExact(cents, more); }
         @Workflow public static void open(String key) { new Purse(key); }
         @Workflow public static void both(Records<TopUp> records, TopUp other) {}
+        public record Note(String text) {}
+        @Workflow public static void note(Records<Note> records) {}
         @Workflow public long balance() { return cents; }
         @Workflow public static Records.Progress topUp(Records<TopUp> records) {
           return records.consume("top-ups", each -> get(Purse.class, each.key()).add(each.value().cents()));
@@ -33,6 +35,8 @@ class RecordsTest {
   record TopUp(long cents) {}
 
   record NewerTopUp(List<TopUp> parts, long cents) {}
+
+  record MisspeltNote(String txet) {}
 
   @TempDir private Path sources;
 
@@ -66,6 +70,9 @@ class RecordsTest {
     assertThat(kit.run(Call.on("Purse", "ann", "balance")).json()).isEqualTo("20");
     assertThatThrownBy(() -> kit.run(Call.of("Purse", "both", Records.of(1, "ann", newer), newer)))
         .hasMessageContaining("other: 'parts' is not one of");
+    var misspelt = Records.of(1, "ann", new MisspeltNote("hello"));
+    assertThatThrownBy(() -> kit.run(Call.of("Purse", "note", misspelt)))
+        .hasMessageContaining("'txet' is not one of");
   }
 
   private static Reply topUp(Testkit kit, long offset, String key, long cents) {

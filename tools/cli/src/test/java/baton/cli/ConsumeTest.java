@@ -146,7 +146,7 @@ class ConsumeTest {
       var _ = producer.send(new ProducerRecord<>(topic, 0, new byte[] {-1}, "{}".getBytes(UTF_8)));
       send(producer, 0, "a", "\"" + "x".repeat(950_000) + "\"");
       send(producer, 0, "a", null);
-      send(producer, 0, "a", "{\"new\":{\"number\":[9]},\"number\":8}");
+      send(producer, 0, "a", "{\"new\":{\"number\":[9]},\"number\":8,\"needs\":null}");
     }
 
     assertThat(consumeOnce()).contains("Offset 1 of partition 0 has failed: baton.NotFound");

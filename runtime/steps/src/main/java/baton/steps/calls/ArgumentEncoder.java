@@ -96,12 +96,15 @@ final class ArgumentEncoder {
     int[] starts = new int[members.length];
     int[] ends = new int[members.length];
     boolean[] given = new boolean[members.length];
+    String unknown = null;
     boolean skippedOutside = skipsUnknownFields;
     skipsUnknownFields |= owner != null && owner.raw.getName().equals(KAFKA_RECORD);
     for (String name; (name = json.nextFieldName()) != null; ) {
       int index = Member.indexOf(name, members);
       if (index < 0 && owner != null && (skipsUnknownFields || owner.hasCache(name))) {
-        json.nextToken(); // A client cannot tell a cache from another transient field.
+        // A client cannot tell a cache from another transient field.
+        unknown = owner.hasCache(name) ? unknown : name;
+        json.nextToken();
         json.skipChildren();
         continue;
       } else if (index < 0 || given[index]) {
@@ -122,7 +125,10 @@ final class ArgumentEncoder {
     }
     skipsUnknownFields = skippedOutside;
     for (int i = 0; i < members.length; i++) {
-      if (!given[i] && owner == null && members[i].isOptional()) {
+      if (!given[i] && unknown != null) {
+        // It may be the missing field under another name, whose value would be lost.
+        throw BadCall.malformed(unexpectedName(unknown, -1, members));
+      } else if (!given[i] && owner == null && members[i].isOptional()) {
         starts[members[i].rank] = out.size() - base;
         ends[members[i].rank] = out.writeByte(CallBytes.NULL).size() - base;
       } else if (!given[i]
