@@ -116,6 +116,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [554. A resting worker serves a quiet cluster](554-a-resting-worker-serves-a-quiet-cluster.md)
 - [555. Lanes, ports and shards in CI](555-lanes-ports-and-shards.md)
 - [556. A copy of the log beside an idle original](556-a-copy-beside-an-idle-original.md)
+- [557. Backups, exports and lists read ahead](557-reading-ahead.md)
 - [562. Patience with a silent log node](562-patience-with-a-silent-log-node.md)
 - [570. Power losses on separate machines](570-power-losses-on-separate-machines.md)
 
