@@ -30,3 +30,10 @@ We hoped for tens of kilobytes. The log has 112 KB and the backup 102 KB, since 
 
 With `Replay` changed to run struck calls too, both cases failed, and the worker stopped on a different digest. A log that 6c2e9c7 wrote is refused with
 "The log has format 4, which this version of Baton cannot read."
+
+## What 0.4.0 adds
+
+Its files also hold the application `Wing`, whose third deploy comes just before the input that must be replayed. The writer asserts that they have a base with two layers, a backup of those layers, a keyed partitioner, a receiver that a command set, objects that still await their migration, and spools that the killed workers left open.
+The test also finds a run that waits in old code, a consumer's offset, and a caller whose request is replayed. They take 5.2 MB, of which three compiled jars in five copies are most.
+
+Left out are a webhook, since the log would name a file of the writer's host, and traces, which are not logged. No manifest is known to lie only in a spool. A bucket's files are kept with `LayeredStateTest`.

@@ -45,11 +45,6 @@ final class ClusterProcesses extends WorkerEndpoint {
         ",", JSON.readTree(folder.resolve("cluster.json").toFile()).findValuesAsText("address"));
   }
 
-  /** Of the first worker. */
-  String url() {
-    return "http://127.0.0.1:" + firstPort;
-  }
-
   /** As a crash would. */
   void kill(String name) throws IOException {
     for (JsonNode node :

@@ -8,7 +8,13 @@ import baton.engine.batch.BatchPart;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Payload;
+import baton.engine.cluster.port.Provider;
+import baton.engine.state.Partitioner;
+import baton.server.archive.LogReader;
 import baton.server.filelog.FileLogView;
+import baton.server.kafka.KafkaLog;
+import baton.server.kafka.KafkaSettings;
+import baton.steps.program.Program;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -17,9 +23,12 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,7 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
  *
  * <pre>mvn -pl tools/cli -am test -Dtest=CompatibilityData -Dbaton.compatibility.write=true</pre>
  */
-@Timeout(300)
+@Timeout(600)
 @EnabledIfSystemProperty(named = "baton.compatibility.write", matches = "true")
 class CompatibilityData {
   static final Path FOLDER =
@@ -54,25 +63,49 @@ class CompatibilityData {
     List<String> source = Files.readAllLines(FOLDER.resolve("Library.java"));
     Path application = Files.createDirectory(folder.resolve("app"));
     Files.copy(FOLDER.resolve("Annex.java"), application.resolve("Annex.java"));
+    List<String> wing = Files.readAllLines(FOLDER.resolve("Wing.java"));
+    Files.write(
+        application.resolve("Wing.java"),
+        wing.stream()
+            .filter(line -> !line.endsWith("// third deploy"))
+            .map(line -> line.replace("// was: ", ""))
+            .toList());
 
     Files.write(
         application.resolve("Library.java"),
         source.stream().filter(line -> !line.endsWith("// second deploy")).toList());
-    try (var dev = new DevProcess(application, data, "--set=minBytesBetweenBases=1024")) {
+    try (var dev =
+        new DevProcess(
+            application, data, "--set=minBytesBetweenBases=1024", "--set=layerMillis=0")) {
       writeBase(dev, data);
+      writeLayers(dev, data);
     }
     Files.write(application.resolve("Library.java"), source);
     try (var dev = new DevProcess(application, data)) {
+      setReceiver(dev);
       writeDeltas(dev, data);
     }
-    try (var dev = new DevProcess(application, data, "--set=snapshotMillis=3600000")) {
+    Files.write(application.resolve("Wing.java"), wing);
+    try (var issuer = new OneUserIssuer();
+        var dev =
+            new DevProcess(
+                application,
+                data,
+                "--set=snapshotMillis=3600000",
+                "--oidc-issuer=" + issuer.url,
+                "--oidc-audience=" + OneUserIssuer.AUDIENCE)) {
       writeInput(dev);
+      writeWingInput(dev, issuer.token());
     }
     checkContents(logState(data));
+    checkWingContents(data);
 
     assertThat(Commands.run("backup", "--log", data, "-o", folder.resolve("backup")).status())
         .isZero();
     Files.deleteIfExists(folder.resolve("backup/lock"));
+    try (Stream<Path> files = Files.list(folder.resolve("backup"))) {
+      assertThat(files).anyMatch(file -> file.getFileName().toString().startsWith("layer-"));
+    }
     List<String> clusterHistory = writeCluster(application, folder.resolve("cluster"));
     copyFiles(data.resolve("log"), kept.resolve("log"));
     zip(data, "{store,baton-*}", kept.resolve("dev-disk.zip"));
@@ -95,7 +128,7 @@ class CompatibilityData {
     Path copy = into.resolve(fileOrFolder.getFileName().toString());
     if (Files.isDirectory(fileOrFolder)) {
       copyFiles(fileOrFolder, copy);
-    } else {
+    } else if (!fileOrFolder.endsWith("baton-admin-token")) {
       Files.copy(fileOrFolder, copy);
     }
   }
@@ -125,14 +158,27 @@ class CompatibilityData {
       String log = cluster.startLog();
       assertThat(Commands.run("restore", folder.resolve("backup"), "--log", log).status()).isZero();
       cluster.up();
+      setReceiver(cluster);
       List<String> retried = new ArrayList<>();
       for (String line : history) {
         JsonNode request = JSON.readTree(line).get(0);
         retried.add(
             JSON.writeValueAsString(List.of(request, cluster.call(List.of(request)).get(0))));
       }
-      JsonNode replies = cluster.call(List.of(request("in-cluster", "Member", "join", "di")));
-      assertThat(replies.at("/0/status").asText()).isEqualTo("committed");
+      try (KafkaLog kafka = new KafkaLog(new KafkaSettings(log, "baton", new Properties()))) {
+        Await.until(
+            () -> {
+              churn(cluster, "Shelf/top", "describe");
+              return !ControlLogState.read(kafka).openSpools().isEmpty();
+            });
+        JsonNode replies = cluster.call(List.of(request("in-cluster", "Member", "join", "di")));
+        assertThat(replies.at("/0/status").asText()).isEqualTo("committed");
+        cluster.kill("worker-0");
+        cluster.kill("worker-1");
+        ControlLogState state = ControlLogState.read(kafka);
+        assertThat(state.openSpools().all()).as("spools that the next leader reads").isNotEmpty();
+        checkKeysAndReceiver(state);
+      }
       return retried;
     }
   }
@@ -154,13 +200,101 @@ class CompatibilityData {
     record(dev, "Purchase", "begin", "ended");
     record(dev, "Library", "lend", "ada", "Emma", 0);
     record(dev, "Library", "lend", "ada", "", 0);
-    long position = record(dev, "Library", "lend", "ada", "Élan vital", 0);
+    for (String shelf : List.of("top", "gone", "full")) {
+      record(dev, "Shelf", "build", shelf, 10);
+    }
+    record(dev, "Repair", "begin", "roof");
+    awaitSnapshot(data, record(dev, "Library", "lend", "ada", "Élan vital", 0));
+    awaitSnapshot(data, churn(dev, "Shelf/full", "fill"));
+    long earlier = logState(data).snapshot().orElseThrow().number();
     Await.until(
         () -> {
-          record(dev, "Library/main", "loans");
-          return logState(data).snapshot().orElseThrow().base().number() > 0;
+          awaitSnapshot(data, churn(dev, "Shelf/full", "fill"));
+          return baseIn(data).number() > earlier;
         });
-    awaitSnapshot(data, position);
+  }
+
+  /** It takes two for the log to drop deltas, and so for a backup to copy the layers. */
+  private void writeLayers(DevProcess dev, Path data) throws Exception {
+    Snapshot.Base base = baseIn(data);
+    record(dev, "Shelf/top", "label", "oak");
+    record(dev, "Shelf/gone", "remove");
+    awaitSnapshot(data, record(dev, "Wing", "donations", donation(0, 5)));
+    long number = logState(data).snapshot().orElseThrow().number();
+    Await.until(
+        () -> {
+          awaitSnapshot(data, churn(dev, "Library/main", "loans"));
+          Snapshot snapshot = logState(data).snapshot().orElseThrow();
+          assertThat(snapshot.base().number()).isEqualTo(base.number());
+          return snapshot.base().lastNumber() >= number
+              && snapshot.oldestKeptNumber() > base.number();
+        });
+  }
+
+  /** What {@code baton consume} sends for one record. */
+  static JsonNode donation(long offset, int books) throws IOException {
+    return JSON.readTree(
+        """
+        {"action": "RUN", "topic": "gifts", "topicId": "first", "partition": 0, "from": %d, "to": %d, "error": null,
+         "entries": [{"partition": 0, "offset": %d, "time": "2026-01-01T00:00:00Z", "key": null, "value": {"books": %d}}]}
+        """
+            .formatted(offset, offset + 1, offset, books));
+  }
+
+  /** It is never called. A webhook is left out, since the log would name a file of this host. */
+  private static void setReceiver(WorkerEndpoint worker) throws Exception {
+    String words = "effect set Invoice https://billing.invalid/invoices --answers 402 --rate 7";
+    Commands.Outcome outcome;
+    do {
+      outcome = Commands.run((Object[]) (words + " --url " + worker.url()).split(" ", -1));
+    } while (outcome.errors().contains("Ask for it again"));
+    assertThat(outcome.status()).as("%s", outcome.errors()).isZero();
+  }
+
+  private void writeWingInput(DevProcess dev, String token) throws Exception {
+    record(dev, "Wing", "donations", donation(1, 8));
+    record(dev, "Repair", "begin", "door");
+    // Until the worker has read the issuer's keys, it gives a 503.
+    Await.until(
+        () ->
+            dev.callAs(token, request("signed-in", "Wing", "sign"))
+                .at("/0/status")
+                .asText()
+                .equals("committed"));
+  }
+
+  private static void checkWingContents(Path data) throws IOException {
+    ControlLogState state = logState(data);
+    Snapshot snapshot = state.snapshot().orElseThrow();
+    assertThat(snapshot.base().number()).isPositive();
+    assertThat(snapshot.base().layers().orElseThrow().count()).isGreaterThan(1);
+    checkKeysAndReceiver(state);
+    try (FileLogView log = new FileLogView(data.resolve("log"))) {
+      LogReader reader = new LogReader(log, Duration.ZERO);
+      Program program = reader.program(reader.head().code());
+      assertThat(program.awaitsSweep(snapshot.storedKinds().toBitSet()))
+          .as("stored objects that await their migration")
+          .isTrue();
+    }
+  }
+
+  private static void checkKeysAndReceiver(ControlLogState state) {
+    assertThat(state.snapshot().orElseThrow().partitioner()).isNotEqualTo(Partitioner.UNKEYED);
+    assertThat(state.roster().orElseThrow().providers())
+        .map(Provider::key)
+        .containsExactly("effect Invoice");
+  }
+
+  /** A call that the history leaves out. Returns its position. */
+  private static long churn(WorkerEndpoint worker, String target, String method) throws Exception {
+    JsonNode reply =
+        worker.call(List.of(request(UUID.randomUUID().toString(), target, method))).get(0);
+    assertThat(reply.path("status").asText()).as("%s", reply).isEqualTo("committed");
+    return reply.path("position").asLong();
+  }
+
+  private static Snapshot.Base baseIn(Path data) throws IOException {
+    return logState(data).snapshot().orElseThrow().base();
   }
 
   private void writeDeltas(DevProcess dev, Path data) throws Exception {

@@ -59,7 +59,7 @@ class CompatibilityTest {
   }
 
   static List<String> releases() {
-    return List.of("0.2.0", "0.2.1", "0.3.0", "0.3.1");
+    return List.of("0.2.0", "0.2.1", "0.3.0", "0.3.1", "0.4.0");
   }
 
   /** These also kept their disks, and their application has {@code Annex}. */
@@ -85,6 +85,7 @@ class CompatibilityTest {
       cluster.up("--", effectFlag("Letter"), effectFlag("Quote"));
       checkRetries(cluster, kept.resolve("cluster-history.jsonl"));
       check(cluster, kept);
+      checkReceiver(cluster, kept);
       assertThat(result(cluster, "Member/di", "describe").asText()).startsWith("[main, []");
     }
   }
@@ -94,7 +95,7 @@ class CompatibilityTest {
   void startsFromTheLogOf(String release) throws Exception {
     Path kept = CompatibilityData.FOLDER.resolve(release);
     CompatibilityData.copyFiles(kept.resolve("log"), folder.resolve("data/log"));
-    startAndCheck(kept);
+    startAndCheck(kept, /* isRestored= */ false);
   }
 
   @ParameterizedTest
@@ -105,7 +106,7 @@ class CompatibilityTest {
     var outcome =
         Commands.run("restore", folder.resolve("backup"), "--log", folder.resolve("data"));
     assertThat(outcome.status()).as("%s", outcome.errors()).isZero();
-    startAndCheck(kept);
+    startAndCheck(kept, /* isRestored= */ true);
   }
 
   @ParameterizedTest
@@ -121,7 +122,7 @@ class CompatibilityTest {
   }
 
   /** The release's own compiled code replays the input, and then a fresh build replaces it. */
-  private void startAndCheck(Path kept) throws Exception {
+  private void startAndCheck(Path kept, boolean isRestored) throws Exception {
     String[] flags =
         hasAnnex(kept)
             ? new String[] {effectFlag("Letter"), effectFlag("Quote")}
@@ -129,6 +130,9 @@ class CompatibilityTest {
     try (var dev = new DevProcess(application(kept), folder.resolve("data"), flags)) {
       checkRetries(dev, kept.resolve("history.jsonl"));
       check(dev, kept);
+      if (!isRestored) {
+        checkReceiver(dev, kept);
+      }
     }
   }
 
@@ -136,11 +140,18 @@ class CompatibilityTest {
     return laterReleases().contains(kept.getFileName().toString());
   }
 
+  private static boolean hasWing(Path kept) {
+    return releases().indexOf(kept.getFileName().toString()) >= releases().indexOf("0.4.0");
+  }
+
   private Path application(Path kept) throws IOException {
     Path application = Files.createDirectory(folder.resolve("app"));
     for (String name :
         hasAnnex(kept) ? List.of("Library.java", "Annex.java") : List.of("Library.java")) {
       Files.copy(CompatibilityData.FOLDER.resolve(name), application.resolve(name));
+    }
+    if (hasWing(kept)) {
+      Files.copy(CompatibilityData.FOLDER.resolve("Wing.java"), application.resolve("Wing.java"));
     }
     return application;
   }
@@ -157,6 +168,32 @@ class CompatibilityTest {
     if (hasAnnex(kept)) {
       checkIndexes(worker);
       checkRuns(worker);
+    }
+    if (hasWing(kept)) {
+      checkWing(worker);
+    }
+  }
+
+  private static void checkWing(WorkerEndpoint worker) throws Exception {
+    assertThat(result(worker, "Shelf/top", "describe").asText())
+        .as("a label from a layer, and a migrated length")
+        .isEqualTo("oak 254");
+    assertThat(reply(worker, "Shelf/gone", "describe").toString()).contains("NotFound");
+    result(worker, "Repair/roof", "go");
+    result(worker, "Repair/door", "go");
+    assertThat(resultOfRun(worker, "Repair/roof")).isEqualTo("old roof in the old way");
+    assertThat(resultOfRun(worker, "Repair/door")).isEqualTo("new door in the new way");
+    assertThat(result(worker, "Wing", "donations", CompatibilityData.donation(0, 5)).path("offset"))
+        .hasToString("2");
+    assertThat(result(worker, "Wing", "notes"))
+        .map(JsonNode::asText)
+        .containsExactly("5 books", "8 books", "ada [reader, donor]");
+  }
+
+  private static void checkReceiver(WorkerEndpoint worker, Path kept) {
+    if (hasWing(kept)) {
+      assertThat(Commands.outputAt(worker.url(), "effect", "list"))
+          .contains("Invoice\thttps://billing.invalid/invoices", "--answers 402 --rate 7");
     }
   }
 
@@ -227,15 +264,15 @@ class CompatibilityTest {
     assertThat(worker.get("/v1/runs/Purchase/unapproved").path("at").asText())
         .isEqualTo("approval");
     result(worker, "Purchase/unapproved", "approve", "Eve");
-    assertThat(resultOfPurchase(worker, "unapproved")).isEqualTo("begun, Eve");
-    assertThat(resultOfPurchase(worker, "asking")).isEqualTo("begun, thanks");
-    assertThat(resultOfPurchase(worker, "ended")).isEqualTo("begun");
+    assertThat(resultOfRun(worker, "Purchase/unapproved")).isEqualTo("begun, Eve");
+    assertThat(resultOfRun(worker, "Purchase/asking")).isEqualTo("begun, thanks");
+    assertThat(resultOfRun(worker, "Purchase/ended")).isEqualTo("begun");
     assertThat(keysOfQuotes).containsOnly("quote-asking");
   }
 
-  private static String resultOfPurchase(WorkerEndpoint worker, String key) throws Exception {
-    Await.until(() -> worker.get("/v1/runs/Purchase/" + key).has("result"));
-    return worker.get("/v1/runs/Purchase/" + key).path("result").asText();
+  private static String resultOfRun(WorkerEndpoint worker, String run) throws Exception {
+    Await.until(() -> worker.get("/v1/runs/" + run).has("result"));
+    return worker.get("/v1/runs/" + run).path("result").asText();
   }
 
   private void answer(HttpExchange exchange) throws IOException {

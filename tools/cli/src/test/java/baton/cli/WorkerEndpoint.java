@@ -34,6 +34,16 @@ class WorkerEndpoint implements AutoCloseable {
   }
 
   /** Asks again after each 503, as a change of generation may give at any moment. */
+  /** Sends one request with a user's token, once. */
+  JsonNode callAs(String token, JsonNode request) throws Exception {
+    var body = HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(List.of(request)));
+    return send(to("/v1/batch").header("Authorization", "Bearer " + token).POST(body));
+  }
+
+  String url() {
+    return "http://127.0.0.1:" + port;
+  }
+
   JsonNode get(String path) throws Exception {
     while (true) {
       JsonNode answer = send(to(path).header("Authorization", authorizationAt(port)));
@@ -59,7 +69,7 @@ class WorkerEndpoint implements AutoCloseable {
   }
 
   private HttpRequest.Builder to(String path) {
-    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+    return HttpRequest.newBuilder(URI.create(url() + path));
   }
 
   private JsonNode send(HttpRequest.Builder request) throws Exception {
