@@ -42,8 +42,8 @@ All plans but `upgrade-runs` had `--streamed`. *Forced* stands for a `minBytesBe
 | 0026f5a3 | spools | 66026 | 64, 103 | 26,382 | 81 | nothing broken |
 | 0026f5a3 | cold | 66027 | 23, 14 | 54,432 | 78 | nothing broken |
 | 0026f5a3 | failovers | 66028 | 103, 16 | 131,481 | 89 | nothing broken |
-| 0026f5a3 | overload | 66030 | 13, 60 | | | its judging had not ended when this was written |
-| a86ffafd | overload | 66031 | 13, 60 | | | its judging had not ended when this was written |
+| 0026f5a3 | overload | 66030 | 13, 60 | | | nothing broken |
+| a86ffafd | overload | 66031 | 13, 60 | | | nothing broken. It served 12% more IDs than 66030 |
 
 By their workers' counters, the plans at 0026f5a3 met 17 replays from a cut, 9,000 positions of kept work, and 470 adopted manifests.
 
@@ -61,7 +61,7 @@ The store agreed with the map in seeds 1 to 5 at 77bd81c0, and 6 to 17 at 3d86d9
 - **66001 was starved,** partly by us: four clusters shared its cores, where 190 threads waited. Its generation changed because a slow worker rested, one silence took 61 s of the 60 allowed, and two workers had not rejoined after two minutes.
 - **P13 in 66025.** With 28,800 calls at once on cold workers, a chain waited 35 s, where 30 are allowed. They served under 600 a second for the first 15 s. The second check saw 12 s.
   To tell the load from a change, 66030 and 66031 ran side by side once the test suite had ended. In their first four stretches of 5 s, the frozen commit served 373, 2,566, 3,319 and 9,139 a second, and a86ffafd 190, 1,447, 4,594 and 10,799. So we blame the load, on one pair of runs.
-- **P116 is the test's fault, and is open.** It demands that a run's route waits its full 2 s. But runs.md says that a worker which is leaving answers after about 1 s, as 0.3.1 did too. All seven answers came after 1.2 to 1.6 s, and within 5 s of a worker's SIGTERM. The judge should excuse those, and no others.
+- **P116 is the test's fault,** and [has since been mended](check-0.4.0.md#the-tests-that-changed-since-e30bc0bd). It demands that a run's route waits its full 2 s. But runs.md says that a worker which is leaving answers after about 1 s, as 0.3.1 did too. All seven answers came after 1.2 to 1.6 s, and within 5 s of a worker's SIGTERM. The judge should excuse those, and no others.
 
 ### What else was found
 
