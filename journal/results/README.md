@@ -17,6 +17,7 @@ hardware and the command. Runs that failed or were overtaken are kept, since the
 | [test-of-client-values.md](test-of-client-values.md) | the independent test of the Java client's values in 0.4.0 | [the journal](../430-one-walker-for-values.md) |
 | [check-before-0.4.0.md](check-before-0.4.0.md), [check-0.4.0](check-0.4.0) | each run of the recording check before 0.4.0, its patch, and the new promises | [the journal](../460-checking-migrations-and-the-upgrade.md) |
 | [cost-of-0.2.1.txt](cost-of-0.2.1.txt) | the main job, `onsale` and restarts, before and after the fixes of 0.2.1 | [the summary](cost-of-0.2.1.md) |
+| [scripts-0.4.0.md](scripts-0.4.0.md) | the verdicts on 0.4.0 of the scripts that first showed the bugs of 0.2.0, 0.3.0 and 0.3.1 | [the journal](../bugs/README.md) |
 | [bug-scripts-0.2.1.txt](bug-scripts-0.2.1.txt) | the verdicts on 0.2.1 of the scripts that first showed the bugs of 0.2.0 | [the journal](../../journal/README.md#bugs) |
 | [performance-0.2.0.md](performance-0.2.0.md) | the page on performance as it was for 0.2.0, with its targets, commits and comparisons with earlier code | |
 | [first-scheduler.md](first-scheduler.md) | the page on performance as it was for the first scheduler | |
