@@ -119,6 +119,8 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [557. Backups, exports and lists read ahead](557-reading-ahead.md)
 - [562. Patience with a silent log node](562-patience-with-a-silent-log-node.md)
 - [570. Power losses on separate machines](570-power-losses-on-separate-machines.md)
+- [571. 128 machines](571-128-machines.md)
+- [572. The release on sixteen machines](572-the-release-on-sixteen-machines.md)
 
 What these changes came to is in [the results](results/wrong-answers-0.4.0.md).
 
