@@ -14,7 +14,7 @@ Each of these 311 scripts once showed a bug on real processes: `bugs` in 0.2.0, 
 ## Method
 
 - **Commits.** A is 3e497c388, 31 commits before the freeze. B is 4f3988b57, the frozen code. 81 scripts ran on B: growth/growth 1, 2, 3; growth/market 3; growth/triage 21; open/check 1, 2, 4, 5, 6; open/fleet 1, 2, 3, 4, 5, 6; open/lognode 7, 8; open/operator 4, 5, 7, 9; open/outside 2, 4, 5, 9, 12, 13, 14; bugs/data 6, 7, 8; bugs/hostile 1, 7, 8, 9, 10, 12, 13, 14, 15, 16, 17, 18; bugs/log 9, 13, 14, 15, 16, 17, 18, 19; bugs/operations 2, 6, 7, 8, 9, 10, 11, 12, 13, 14; bugs/promises 3; bugs/record 1, 3, 4; bugs/recovery 2, 3, 4, 5, 6, 7, 8, 9; bugs/scheduler 5, 6, 7, 8, 9; bugs/values 6, 7. All others ran only on A.
-- **The machine was overloaded.** For most runs, two to eight scripts shared six or eight cores, where each asks for four of its own. The host's load was 60 to 340. Builds and tests of others shared the cores during all runs on B, and the full CI during the last ones. So a verdict that turns on time is weak either way, and a race may have been missed.
+- **The machine was overloaded.** For most runs, two to eight scripts shared six or eight cores, where each asks for four of its own. The host's load was 60 to 340. Builds and tests of others shared the cores during most runs on B, and the full CI during the later ones. So a verdict that turns on time is weak either way, and a race may have been missed.
 - **Repeats.** A script was repeated only after an adaptation, or with fewer neighbours. Every run that did not hold is listed below. Only the last runs of `growth-1` and `growth-2` had quiet cores to themselves. After the freeze, scripts on backups and exports were run again, since their reading had changed. Those on rests and cold starts, which also changed, were not.
 - **Options.** The build had `baton aot`'s caches. From `lognode-11` on, most log nodes ran with `-XX:TieredStopAtLevel=1` to save processor time. Those of `growth-1` to `growth-3` did not. Workers kept their options.
 - **Controls,** which leave the trigger out, held on B for: growth/growth 3; growth/reports 1, 3, 4, 5, 6, 8, 9, 10, 11, 12, 13, 15, 16, 18, 19, 20; growth/triage 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21. Those of `growth-1`, `growth-2` and `reports-2`, `-7`, `-14` and `-17` were not run, nor any in `open` or `bugs`.
@@ -57,7 +57,7 @@ Each of these 311 scripts once showed a bug on real processes: `bugs` in 0.2.0, 
 
 ## Adaptations
 
-They are in [the patch](check-0.4.0/scripts.patch), and the model that ran the recording check read and accepted them. No limit was changed. Scripts that run that check's plans used an earlier state of [its patch](check-0.4.0/recording-check.patch), whose judge of silences has since been made stricter.
+They are in [the patch](check-0.4.0/scripts.patch), and the model that ran the recording check read and accepted them, but for the one line of `recovery-8`, which nobody else read. No limit was changed. Scripts that run that check's plans used an earlier state of [its patch](check-0.4.0/recording-check.patch), whose judge of silences has since been made stricter.
 
 | change in 0.4.0 | adaptation |
 | --- | --- |
