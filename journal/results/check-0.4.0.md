@@ -2,7 +2,8 @@
 
 A model that wrote none of the product made it. [Page 460](../460-checking-migrations-and-the-upgrade.md) describes the recording check. [The first](check-before-0.4.0.md), [second](check-second-before-0.4.0.md) and [third](check-third-before-0.4.0.md) checks are listed apart.
 
-**No reply, export or restore was wrong, and Baton lost nothing that it had acknowledged.** P13, the limit on waiting under overload, was broken, as the known issues say. The other breaks are explained below.
+**Every plan has run on the code of 0.4.0. No reply, export or restore was wrong, and Baton lost nothing that it had acknowledged.**
+Two limits of time are broken by the product: a takeover can wait for one missing log node although no process has died (P65), and calls wait over 30 s under overload (P13). **So `default` has not passed whole on the frozen code, in three runs.**
 
 ## Method
 
@@ -21,6 +22,8 @@ Plans had `--streamed` unless they are marked *plain*. *Forced* stands for `minB
 | The plan `orphaned` | It provokes such a backup, restores it to its end, and compares that with the twin |
 | The plan `trusted` | Three times, two log disks are lost and an operator trusts the third. No plan had that procedure |
 | The plan `chilled` | It is only the cold start of `default`, to compare two releases |
+| A window in which no new call was answered counts as silent throughout | **The judge had passed 68054,** since a late reply to an earlier batch cut its silence to 41.5 s. We judged it and 68004 again. Only 68045 had another such window |
+| Each SeaweedFS has its own `/tmp`, and `layers.py` makes a folder that a worker has not yet made | See 68009 and 68014 |
 
 ## Runs before the freeze
 
@@ -63,7 +66,7 @@ The first 25 of these seeds were refused once before any node started, since `nf
 
 | commit | plan | seed | load | request IDs | held | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
-| 4f3988b5 | migrating | 68004 | 175, 195 | 21,199 | 71 | **could not judge:** a storm emptied two log disks at once |
+| 4f3988b5 | migrating | 68004 | 175, 195 | 21,199 | 70 | **broken:** P8, and the run stopped early. A storm emptied two log disks at once |
 | 4f3988b5 | storm | 68005 | 179, 295 | 14,678 | 60 | nothing broken |
 | 4f3988b5 | upgrade | 68003 | 131, 225 | 134,417 | 88 | nothing broken |
 | 4f3988b5 | wide | 68018 | 195, 235 | 31,205 | 68 | **broken:** P13 |
@@ -79,26 +82,60 @@ The first 25 of these seeds were refused once before any node started, since `nf
 | 4f3988b5 | trusted, plain | 68043 | 238, 180 | 3,740 | 76 | nothing broken |
 | 4f3988b5 | mayhem, bucket, forced | 68009 | 274, 156 | 27,903 | 81 | **broken:** P90, and with it P77, P79, P151 and P168. Our bucket had lost two files |
 | 4f3988b5 | rolling | 68010 | 314, 156 | 28,925 | 85 | nothing broken |
+| 4f3988b5 | spools | 68011 | 221, 156 | 9,513 | 79 | nothing broken |
+| 4f3988b5 | smoke, plain | 68012 | 156, 135 | 84,183 | 68 | **broken:** P13 |
+| 4f3988b5 | reopen | 68051 | 219, 123 | 62,459 | 92 | nothing broken |
+| 4f3988b5 | `layers.py`, bucket | 68014 | 123, 230 | | | **could not judge:** the script failed on the folder of a worker that had not yet started |
+| 4f3988b5 | mayhem, bucket, forced | 68052 | 169, 142 | 22,391 | 93 | nothing broken |
+| 4f3988b5 | default, plain | 68045 | 180, 110 | 158,808 | 80 | **broken:** P13, and P8, P50 and P62 by one silence of 61 s |
+| 4f3988b5 | sampler, plain | 68013 | 135, 116 | 13,683 | 90 | nothing broken |
+| 4f3988b5 | rehearsing | 68016 | 230, 138 | 24,680 | 53 | nothing broken |
+| 4f3988b5 | cold | 68017 | 116, 172 | 29,198 | 76 | **broken:** P13 |
+| 4f3988b5 | `layers.py`, bucket | 68053 | 110, 96 | | | nothing broken |
+| 4f3988b5 | `layers.py` | 68015 | 133, 70 | | | nothing broken |
+| 4f3988b5 | minority, plain | 68023 | 70, 64 | 3,282 | 48 | nothing broken |
+| 4f3988b5 | instant, plain | 68025 | 64, 69 | 1,454 | 76 | nothing broken |
+| 4f3988b5 | default | 68054 | 96, 67 | 166,566 | 84 | **broken:** P65 |
+| 4f3988b5 | table | 68021 | 56, 59 | 114,631 | 71 | nothing broken |
+| 4f3988b5 | lonely | 68034 | 59, 51 | 16,978 | 52 | nothing broken |
+| 4f3988b5 | wipe, plain | 68035 | 47, 43 | 2,705 | 50 | nothing broken |
+| 4f3988b5 | trimmed, bucket | 68020 | 67, 46 | 77,331 | 90 | nothing broken |
+| 4f3988b5 | unwiped, plain | 68041 | 51, 39 | 16,866 | 50 | nothing broken |
+
+The two `chilled` runs ran side by side.
 
 ## The breaks
 
-- **P13 is the product's, and open.** With 28,800 calls at once on four cores, chains and plain sales waited 35 to 72 s, where 30 are allowed. The check stops counting at 72 s. Side by side, 5fcdb458 waited 71 s and the frozen code 48 s, so that one pair shows no regression.
+- **P65 in 68054 is the product's, and open.** Quick splits made Kafka fence two log nodes for a moment, which closed their spools. The third was then cut off, and the leader stepped down. No successor could show that it had the last manifests, so nothing was answered for 50 s, until the cut healed.
+  Every process was alive, and two log nodes were connected. guarantees.md admitted this wait only after a leader's death. 0.3.1 has no spools, and so no such wait. It was found after the freeze, so only the manual has changed. [The nodes' output](check-0.4.0/stall-68054.txt) is kept.
+- **P13 is the product's, and open.** With 28,800 or more calls at once on four cores, chains and plain sales waited 35 to 72 s, where 30 are allowed. The check stops counting at 72 s. Side by side, 5fcdb458 waited 71 s and the frozen code 48 s, so that one pair shows no regression.
 - **P92 in 67024 was the product's.** Beside nine loaded workers, a backup copied about 0.1 MB a second, and the check ended it after 150 s, eight times. We cut its last four tries short. That commit fetched one part at a time. With c7ef4593, which reads ahead, the smaller backup of 68018 passed at its first try.
 - **P92 in 68002 was the check's, as far as we can tell.** A backup began just after all workers had died, and printed 208489, where 208491 was acknowledged. data.md says that it then holds more, and says so, but the check had not kept that message or that backup. 68044 provoked the same, and its restore had every acknowledged request.
 - **P88 in 67024 was the check's.** After a deploy, the feed of changes repeats its mark while it searches, and the feed of replies does not. We read that stretch again, and one repeated mark was the only difference. 68008 began before the check was mended, and has 24 such marks, but we could not read its feed again.
+- **The silence in 68045** followed two power losses of all nodes, and 60 s are allowed. Our planted errors were being judged on its cores. The log nodes took 17 to 19 s to start, and every step of the recovery followed slowly, with no stall. In 68002 and 68054 the same faults held.
 - **68004 met a documented limit.** Its storm emptied two log disks in one moment, so the log waited for `baton trust-disk`, and said so. The 4,783 replies after the feed's last mark were not replayed. The plan then ran on a new seed.
-- **68009 was our mistake.** Two SeaweedFS servers had the same ports, so they shared their sockets in `/tmp`, and one lost two files that it had acknowledged. `curl` could not read them either. Each now has its own `/tmp`.
-  Baton named the missing file and went on serving. Exports failed, and the feed stopped at the next deploy, from which the other breaks follow. **No base or layer was committed for seven minutes,** since the workers kept trying to read the second file, which belonged to an unfinished base.
+- **68009 was our mistake.** Its SeaweedFS had the same ports as that of 68006, so they shared their sockets in `/tmp`, and it lost two files that it had acknowledged. `curl` could not read them either. Each now has its own `/tmp`.
+  Baton named the missing file and went on serving. Exports failed, and the feed stopped at the next deploy, from which the other breaks follow. **No base or layer was committed for seven minutes,** while the workers kept trying to read the second file, which by its name belonged to an unfinished base. We did not look into that.
 - **P182 in 67003** is the first change in the table above.
+
+## Planted errors
+
+| record | found | the others |
+| --- | --- | --- |
+| smoke 68012 | 30 of 30 | |
+| sampler 68013 | 22 of 23 | One had no line to change, here or in 68010. It was found in 68003 |
+| migrating 68042 | 5 of 6 | One fell before the migration's deploy, and so broke another promise than the one that it was meant for |
 
 ## What else was found
 
-- **An export failed with `No worker takes snapshots` while one committed every second** (67027). Its 15 s began before the first read of the control stream, which took longer on starved cores. The frozen code starts them after that read.
+- **An export failed with `No worker takes snapshots` while one committed every second** (67027). By our reading, its 15 s began before the first read of the control stream, which took longer on starved cores. The frozen code starts them after that read.
 - **A list got no answer in nine tries of 20 s** (67005 and 67027, with no bucket). It fetched each part of every delta by itself, and went on after its client had left. c7ef4593 reads ahead. On the frozen code no list with a sound bucket failed, but those had their cores to themselves.
 - **A misspelt field of a Kafka record committed as null,** once unknown fields were ignored. We saw that in the code. 4e7ec65b, the one change to the product after the freeze, mends it. We read that too, and no plan has a consumer.
 - We read the rest of the product's changes since e30bc0bd, and found no fault: rests in a quiet cluster, the wait at a cold start, patience with a log node, the bucket's grace, reading ahead, the bound on watches, the consumer's query, and the leader that stays out.
 
-The remaining runs were under way when this was written.
+**Not run.** Sixteen plans ran only before the freeze: `ballast`, `beyond`, `busy`, `destroyed`, `expiry`, `fleeting`, `logs`, `moves`, `provider`, `ring`, `silence`, `strained`, `tempest`, `uncallable`, `unwitnessed` and `zones`.
+So they lacked reading ahead, the bucket's grace, the wait at a cold start and the leader that stays out. Those of 3e497c38 also lacked the change to rests.
+No plan judges `--processes`, signed-in users, webhooks, histories, SQL, consumers, a copy beside a bucket, or a store that is slow to open or larger than memory. The plans that destroy log disks had few requests, since their faults come early.
 
 ## The tests that changed since e30bc0bd
 
@@ -114,5 +151,6 @@ The remaining runs were under way when this was written.
 | `LayeredStateTest` | The trims overtake a reader at five stages, not one | Stricter |
 | `ConsumeTest` | One record has an unknown field, and a new case follows a restore | It follows a rule that changed on purpose |
 | `bin/run_tests.py` | Eight lanes, not ten | No deadline changes. Tests meet less accidental starvation |
+| `CompatibilityTest` | It also opens what 0.4.0 stored | Stricter. The older releases' assertions are the same |
 
 We also read the changes that let the scripts of older bugs run on 0.4.0. Each keeps its trigger and its verdict.
