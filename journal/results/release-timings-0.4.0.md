@@ -5,7 +5,7 @@ Each section, and the first round of the first, had a newly rented host with 32 
 
 ## The release in turn with 0.3.1, the baseline and PostgreSQL
 
-The product is 4f3988b57, as built from 4d3dfb929, which differs only in tests and notes. One driver timed it and 5fcdb458. The minute of 0.4.0 follows its opening, and that of 0.3.1 a warm-up of at most 45 s and a stage of 4 s.
+The product is 4f3988b57, as built from 4d3dfb929, which differs only in documents. One driver timed it and 5fcdb458. The minute of 0.4.0 follows its opening, and that of 0.3.1 a warm-up of at most 45 s and a stage of 4 s.
 
 | build | seed | stolen | sold at 213,000 | hot | cold | worst second | µs | GB | lone: hot, cold | peak | µs |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -18,7 +18,7 @@ The product is 4f3988b57, as built from 4d3dfb929, which differs only in tests a
 
 - **The p99 of 2,507 ms is not explained.** That minute had 115,100 retries, and stolen time was not yet traced by the second.
 - In the later two minutes of 0.4.0, only 1 core-second was stolen. Most seconds had a p99 of 45 to 70. Both had a bad stretch near their end: 195 135 116 130 146 172 from second 54, and 163 159 181 from second 55. So that is probably ours, and its cause was not looked for.
-- The peak of 0.4.0 came after 26 million requests and more, and that of 0.3.1 after at most 23.
+- The peak of 0.4.0 came after about 26 million requests, and that of 0.3.1 after at most about 24.
 
 | round | 4cc72ba: seed | stolen | peak | µs | lone median: hot, cold | PostgreSQL | clients | p50/p99 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
