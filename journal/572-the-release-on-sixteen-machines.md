@@ -40,3 +40,23 @@ bin/baton mix onsale-long:4000000 --urls ... --rate 200000 --warmup 0.5 --seed 4
 ```
 
 It gave 197,973 answers a second for 10 s, at a median of 46 ms and **a p99 of 226,** where the target is 100. The workflows' p99s were 191 to 238 ms.
+
+## A billion objects, backed up and restored
+
+One run on a new cluster, with no bucket and the default heaps, so the state was cached. [Page 552](552-a-billion-objects.md) has the rate when it is not.
+
+```sh
+bin/baton bench --urls ... --bulk 100 --scale 7.2 --in-flight 100000 --warmup 15 --rate 213000 --seconds 20     # seed 72826048002999
+bin/baton backup --log $LOG -o DIR --megabytes-per-second 1000
+bin/baton restore DIR --log $LOG
+```
+
+| | |
+| --- | --- |
+| loading 1,008 million buyers and wallets | 336 s |
+| 20 s of the sale | 207,949 a second, at a p99 of 524 ms. The audit passed |
+| a first backup, with no load | 9.9 GB in 88 s. That is 113 MB/s, where it was 8 before parts were read ahead |
+| the restore into empty log nodes | 336 s, at 30 MB/s |
+| sixteen empty workers then served after | 77 s |
+
+We compared 150 events and 299 buyers before and after, and they were equal. The rest was not compared.
