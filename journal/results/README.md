@@ -11,6 +11,7 @@ hardware and the command. Runs that failed or were overtaken are kept, since the
 | [check-third-before-0.4.0.md](check-third-before-0.4.0.md) | the third, of layers, spools by default, repair and the store, and a reading of the changed tests | [the journal](../460-checking-migrations-and-the-upgrade.md) |
 | [seeds-0.4.0.md](seeds-0.4.0.md) | the simulators' campaigns for 0.4.0, and the cause of each failed seed | [known issues](../../docs/known-issues.md) |
 | [check-0.4.0.md](check-0.4.0.md) | the last check of 0.4.0, with every plan, and a reading of the changed tests | [the journal](../460-checking-migrations-and-the-upgrade.md) |
+| [release-0.4.0.md](release-0.4.0.md) | what is open in 0.4.0, its checks, each target with its figure, and its formats | [performance](../../docs/performance.md) |
 | [release-timings-0.4.0.md](release-timings-0.4.0.md) | every timing of the release on one host, beside 0.3.1, the baseline and PostgreSQL | [the manual](../../docs/performance.md) |
 | [one-host-0.4.0.md](one-host-0.4.0.md) | the opening, the steady rate, the peak and noise, as 0.4.0 was made quicker | [the journal](../500-where-the-time-goes-on-one-host.md) |
 | [reading-before-0.4.0.md](reading-before-0.4.0.md) | an independent reading of the tests, rules and limits that 0.4.0 changed | [the journal](../437-limits-are-not-bugs.md) |
