@@ -14,13 +14,13 @@ public final class CompilerVersion {
   public static final String RESOURCE = "META-INF/baton/compiler";
 
   /** The first change to the compiler's output after a release raises this. */
-  private static final int CURRENT = 3;
+  private static final int CURRENT = 4;
 
   /**
    * The cluster version that came with {@link #CURRENT}. A deploy needs it, since a worker of an
    * earlier release could not load the jar.
    */
-  public static final int CLUSTER_VERSION = 17;
+  public static final int CLUSTER_VERSION = 18;
 
   private CompilerVersion() {}
 
@@ -46,7 +46,8 @@ public final class CompilerVersion {
       case 0 -> CompilerRelease.V0_2;
       case 1 -> CompilerRelease.V0_3_0;
       case 2 -> CompilerRelease.V0_3_1;
-      default -> CompilerRelease.V0_4_0;
+      case 3 -> CompilerRelease.V0_4_0;
+      default -> CompilerRelease.V0_4_1;
     };
   }
 

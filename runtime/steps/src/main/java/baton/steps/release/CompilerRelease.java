@@ -9,10 +9,11 @@ public enum CompilerRelease {
   V0_2,
   V0_3_0,
   V0_3_1,
-  V0_4_0;
+  V0_4_0,
+  V0_4_1;
 
   /** What this build compiles, and what code that was not compiled behaves as. */
-  public static final CompilerRelease NEWEST = V0_4_0;
+  public static final CompilerRelease NEWEST = V0_4_1;
 
   public boolean isAtLeast(CompilerRelease release) {
     return compareTo(release) >= 0;

@@ -19,8 +19,11 @@ public final class ClusterVersion {
   /** The version that 0.4.0 adds. */
   public static final int V0_4_0 = 17;
 
+  /** The version that 0.4.1 adds. */
+  public static final int V0_4_1 = 18;
+
   /** The newest version that this build supports. */
-  public static final int NEWEST = 17;
+  public static final int NEWEST = 18;
 
   private ClusterVersion() {}
 
