@@ -31,6 +31,9 @@ import java.util.function.Predicate;
  *
  * <p>Each client has a queue of its own, and they are served round-robin. So a client that sends
  * ten thousand expensive calls delays itself, and hardly the others.
+ *
+ * <p>No call stays queued for longer than {@link AdmissionSettings#maxWaitMillis}, however long its
+ * post is. What the measured rate will not answer by then is handed back as soon as that shows.
  */
 public final class AdmissionQueue {
   /** The counter of submissions that have a reply, even if the rest of their group has none yet. */
@@ -91,6 +94,11 @@ public final class AdmissionQueue {
 
   /** Whether every queue was last found to begin with a call that counts towards that. */
   private boolean areAllLarge;
+
+  /** The client of an overdue post that is nearly done, or null. It leads every other batch. */
+  private Long finishing;
+
+  private boolean hasFinishingLed;
 
   private AdmissionSettings settings;
   private Quotas quotas;
@@ -295,6 +303,8 @@ public final class AdmissionQueue {
 
   public void tick() {
     handBackWhile(queue -> hasTimedOut(queue) || isAbandoned(queue));
+    handBackWhatCannotRunInTime();
+    finishing = nearestToItsEnd();
     long longestMillis = 0;
     for (ArrayDeque<SubmissionGroup.QueuedSubmission> queue : queues.values()) {
       if (!isInternal(queue.getFirst().client())) {
@@ -303,6 +313,56 @@ public final class AdmissionQueue {
     }
     limit.tick(longestMillis, queuedCount, clock.realMillis());
     checkLimit();
+  }
+
+  /**
+   * The long queues share what the short ones and the calls under way leave of the rate. A post is
+   * judged only once it has waited, since a worker that has been idle does not know its rate.
+   */
+  private void handBackWhatCannotRunInTime() {
+    double countPerMilli = limit.countPerMilli();
+    int longCount = 0;
+    long othersCount = heldCount;
+    for (ArrayDeque<SubmissionGroup.QueuedSubmission> queue : queues.values()) {
+      longCount += queue.size() > TURN_COUNT ? 1 : 0;
+      othersCount -= queue.size() > TURN_COUNT ? queue.size() : 0;
+    }
+    if (longCount == 0 || countPerMilli == 0) {
+      return;
+    }
+    List<SubmissionGroup.QueuedSubmission> late = new ArrayList<>();
+    long nowMillis = clock.realMillis();
+    for (ArrayDeque<SubmissionGroup.QueuedSubmission> queue : queues.values()) {
+      while (queue.size() > TURN_COUNT && !isInternal(queue.getLast().client())) {
+        long waitedMillis = nowMillis - queue.getLast().group().admittedMillis();
+        double reachedCount =
+            countPerMilli * (settings.maxWaitMillis() - waitedMillis) - othersCount;
+        if (waitedMillis < settings.maxQueueMillis() || queue.size() <= reachedCount / longCount) {
+          break;
+        }
+        late.add(uncount(queue.removeLast(), queue));
+      }
+    }
+    handBack(late);
+  }
+
+  /**
+   * A post may be answered only as a whole. If all took equal turns in a backlog, none would be
+   * until nearly all were.
+   */
+  private Long nearestToItsEnd() {
+    SubmissionGroup nearest = null;
+    double maxCount = 2.0 * settings.maxQueueMillis() * limit.countPerMilli();
+    for (ArrayDeque<SubmissionGroup.QueuedSubmission> queue : queues.values()) {
+      SubmissionGroup group = queue.getFirst().group();
+      if (group.queuedCount <= (nearest == null ? maxCount : nearest.queuedCount - 1)
+          && group.queuedCount < group.size()
+          && !isInternal(group.client())
+          && waitMillis(queue) >= settings.maxQueueMillis()) {
+        nearest = group;
+      }
+    }
+    return nearest == null ? null : nearest.client();
   }
 
   /**
@@ -359,6 +419,10 @@ public final class AdmissionQueue {
       }
     }
     interrupted.retainAll(queues.keySet());
+    hasFinishingLed = !hasFinishingLed && queues.containsKey(finishing);
+    if (hasFinishingLed) {
+      queues.putFirst(finishing, queues.get(finishing));
+    }
     if (singleCount > 0
         && queues.values().stream().mapToLong(queue -> Math.min(queue.size(), TURN_COUNT)).sum()
             > wantedCount) {
@@ -471,12 +535,13 @@ public final class AdmissionQueue {
   }
 
   /**
-   * A group that gets its turns keeps its place. Its client may hear of the rest only once the
-   * slowest call that has begun is answered, and would then have to wait all over again.
+   * A group that gets its turns keeps its place for longer. Its client may hear of the rest only
+   * once the slowest call that has begun is answered, and would then have to wait all over again.
    */
   private boolean hasTimedOut(ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
     long idleMillis = clock.realMillis() - queue.getFirst().group().lastTurnMillis();
-    return idleMillis > settings.queueTimeoutMillis();
+    return idleMillis > settings.queueTimeoutMillis()
+        || (waitMillis(queue) > settings.maxWaitMillis() && !isInternal(queue.getFirst().client()));
   }
 
   /**
@@ -524,7 +589,12 @@ public final class AdmissionQueue {
 
   private SubmissionGroup.QueuedSubmission dequeue(
       ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
-    SubmissionGroup.QueuedSubmission queued = queue.remove();
+    return uncount(queue.remove(), queue);
+  }
+
+  /** Call it once that has been removed from the queue. */
+  private SubmissionGroup.QueuedSubmission uncount(
+      SubmissionGroup.QueuedSubmission queued, ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
     areAllLarge = false;
     queuedCount--;
     nextTurnsCount -= queue.size() < TURN_COUNT ? 1 : 0;

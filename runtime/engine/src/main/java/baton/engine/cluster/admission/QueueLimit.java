@@ -62,6 +62,11 @@ final class QueueLimit {
     rate.answered(count, nowMillis);
   }
 
+  /** The best rate of the last few seconds, or zero before any answer. */
+  double countPerMilli() {
+    return rate.perMilli();
+  }
+
   /** {@code waitMillis} is that of the oldest call of a client in the queue, or zero. */
   void tick(long waitMillis, int queuedCount, long nowMillis) {
     countPerMilli = rate.perMilli();

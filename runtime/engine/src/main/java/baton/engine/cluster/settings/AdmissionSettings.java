@@ -49,4 +49,9 @@ public record AdmissionSettings(
         maxQueueMillis,
         queueTimeoutMillis);
   }
+
+  /** The longest that a call stays queued. It leaves time to run before HTTP gives up on it. */
+  public long maxWaitMillis() {
+    return 5L * queueTimeoutMillis / 2;
+  }
 }

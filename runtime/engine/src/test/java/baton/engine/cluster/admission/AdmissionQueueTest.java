@@ -257,12 +257,43 @@ class AdmissionQueueTest {
     assertThat(admission.queuedCount()).isZero();
   }
 
-  /**
-   * Expected to fail: this is in docs/known-issues.md. It has sixteen seconds' worth, which it
-   * could not refuse, since it did not know its rate.
-   */
   @Test
-  void knownIssueAWorkerThatIsFarBehindAnswersNoPostUntilNearlyAllAreDone() {
+  void whatTheRateWillNotReachInTimeIsHandedBackEarly() {
+    List<Long> answeredNanos = new ArrayList<>();
+    List<Long> refusedNanos = new ArrayList<>();
+    for (int client = 0; client < 3; client++) {
+      admission.admit(
+          nextClient++,
+          Collections.nCopies(7_000, new Submission.Lookup("id")),
+          null,
+          (_, part) ->
+              Arrays.stream(part)
+                  .forEach(reply -> (reply == null ? refusedNanos : answeredNanos).add(nanos)),
+          () -> true);
+    }
+
+    while (admission.queuedCount() > 0) {
+      answerOneSlowBatch();
+    }
+
+    assertThat(answeredNanos).hasSizeGreaterThan(4_500).allMatch(at -> at <= 20_200_000_000L);
+    assertThat(refusedNanos.stream().filter(at -> at < 3_000_000_000L).count())
+        .isGreaterThan(10_000);
+    assertThat(answeredNanos.size() + refusedNanos.size()).isEqualTo(21_000);
+  }
+
+  @Test
+  void noCallStaysQueuedForOverTwentySecondsEvenIfItsPostGetsTurns() {
+    admit(7_000);
+
+    drainSlowly(101);
+
+    assertThat(admission.queuedCount()).isZero();
+  }
+
+  /** It has sixteen seconds' worth, which it could not refuse, since it did not know its rate. */
+  @Test
+  void aWorkerThatIsFarBehindFinishesOnePostAfterAnother() {
     List<Long> answeredNanos = new ArrayList<>(List.of(nanos));
     for (int client = 0; client < 16; client++) {
       admission.admit(
@@ -281,9 +312,7 @@ class AdmissionQueueTest {
     }
 
     assertThat(answeredNanos).hasSize(17);
-    long longestNanos = silenceNanos;
-    assertThatThrownBy(() -> assertThat(longestNanos).isLessThan(5_000_000_000L))
-        .isInstanceOf(AssertionError.class);
+    assertThat(silenceNanos).isLessThan(5_000_000_000L);
   }
 
   /** Each of the short posts has enough bytes to fill a batch. */
