@@ -116,6 +116,7 @@ final class LeaderRole {
             telemetry,
             peerSender,
             services.membership().joinBans(),
+            services.membership()::isReturnToABusyCluster,
             initialState.roster());
     coverage =
         new StandbyCoverage(
@@ -127,6 +128,7 @@ final class LeaderRole {
             telemetry,
             channel,
             services.membership().dismissals(),
+            services.membership().silenceLimit()::hasLatelyBeenBusy,
             coverage,
             reconfigurator);
     handover = new Periodic(clock);

@@ -84,6 +84,7 @@ class ClusterVersionTest {
             new Telemetry(platform, 0),
             new PeerSender(roster.member(0), new DeferredEvents(), platform, _ -> {}),
             new JoinBans(clock),
+            _ -> false,
             roster);
     for (int i = 0; i < 200; i++) {
       nanos += 10_000_000;

@@ -13,7 +13,8 @@ import java.util.Set;
  */
 final class SlownessComparison {
   /** A worker has shown that signal for long enough. */
-  record Finding(int worker, SlownessSignal signal, double slowness, double median) {}
+  record Finding(
+      int worker, SlownessSignal signal, double slowness, double median, double addedMillis) {}
 
   private final int[] judgedWindows;
 
@@ -78,7 +79,9 @@ final class SlownessComparison {
         isDue |= streak[worker] >= signal.windowCount;
       }
       if (shows && streak[worker] >= signal.windowCount - 1) {
-        findings.add(new Finding(worker, signal, signal.slowness(each), median));
+        findings.add(
+            new Finding(
+                worker, signal, signal.slowness(each), median, signal.addedMillis(each, median)));
       }
     }
     return isDue ? findings : List.of();

@@ -25,6 +25,12 @@ enum SlownessSignal {
     boolean matters(HealthReport report) {
       return report.pausedPercent() >= 100;
     }
+
+    /** At the limit it is stopped for a thirteenth of the time, about 100 ms at a time. */
+    @Override
+    double addedMillis(HealthReport report, double median) {
+      return (slowness(report) - median) / 13;
+    }
   },
 
   /**
@@ -49,6 +55,19 @@ enum SlownessSignal {
     boolean matters(HealthReport report) {
       SpeedSample speed = report.speed();
       return Math.max(speed.heldUpPercent(), speed.hostHeldUpPercent()) >= 40;
+    }
+
+    /** A thread that still has time to spare is taken to be held up for 100 ms at a time. */
+    @Override
+    double addedMillis(HealthReport report, double median) {
+      SpeedSample speed = report.speed();
+      int wantedPercent =
+          Math.max(
+              speed.runningPercent() + speed.heldUpPercent(),
+              speed.hostRunningPercent() + speed.hostHeldUpPercent());
+      return wantedPercent >= 90
+          ? super.addedMillis(report, median)
+          : Math.max(speed.heldUpPercent(), speed.hostHeldUpPercent());
     }
   },
 
@@ -85,6 +104,11 @@ enum SlownessSignal {
       return speed.latencyMicros() != SpeedSample.UNMEASURED
           && speed.latencyMicros() > RoundTrips.HARMLESS_MICROS;
     }
+
+    @Override
+    double addedMillis(HealthReport report, double median) {
+      return (slowness(report) - median) / 1_000;
+    }
   },
 
   /**
@@ -119,6 +143,14 @@ enum SlownessSignal {
   }
 
   abstract double slowness(HealthReport report);
+
+  /**
+   * About how much longer each request takes for it. A worker that cannot keep up with its work
+   * makes a backlog, whose waits have no bound.
+   */
+  double addedMillis(HealthReport report, double median) {
+    return Double.MAX_VALUE;
+  }
 
   /** Whether it costs enough of the window to hold the others up. */
   abstract boolean matters(HealthReport report);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs on the leader, and finds the members that hold the others up. One that is far slower than
@@ -51,6 +52,8 @@ public final class StragglerDetector {
   private final Reconfigurator reconfigurator;
   private final StalledMembers stalledMembers;
   private final SlownessComparison comparison;
+  private final WaitAccounts accounts;
+  private final BooleanSupplier isClusterBusy;
   private final Periodic turn;
   private final Periodic probeTurn;
   private final Periodic stallTurn;
@@ -69,6 +72,7 @@ public final class StragglerDetector {
       Telemetry telemetry,
       MemberChannel channel,
       Dismissals dismissals,
+      BooleanSupplier isClusterBusy,
       StandbyCoverage coverage,
       Reconfigurator reconfigurator) {
     this.reconfigurator = reconfigurator;
@@ -85,6 +89,8 @@ public final class StragglerDetector {
     periodMillis = Timeouts.of(settings, workerCount).healthUpdateMillis();
     slownessMillis = settings.slownessMillis();
     comparison = new SlownessComparison(workerCount);
+    accounts = new WaitAccounts(slownessMillis, clock.now());
+    this.isClusterBusy = isClusterBusy;
     waitingSince = clock.now();
   }
 
@@ -137,7 +143,10 @@ public final class StragglerDetector {
     if (!slow.isEmpty()) {
       dismissIfSheddingStalls();
     } else if (turn.isDue(periodMillis) || all.stream().anyMatch(SlownessSignal.PAUSED::matters)) {
-      chooseAmong(comparison.examine(all, trustedSignals(isReplayAdvancing)));
+      List<Finding> findings = comparison.examine(all, trustedSignals(isReplayAdvancing));
+      if (areWorthAChange(findings)) {
+        chooseAmong(findings);
+      }
       all.stream()
           .filter(each -> channel.roster().isResting(each.worker()))
           .forEach(this::judgeResting);
@@ -182,6 +191,18 @@ public final class StragglerDetector {
       signals.remove(SlownessSignal.PAUSED);
     }
     return signals;
+  }
+
+  /**
+   * A change is brief in a small cluster. In a quiet one it holds few requests up, and a machine
+   * that keeps stopping had better go before the load comes.
+   */
+  private boolean areWorthAChange(List<Finding> findings) {
+    boolean pays = accounts.areWorthAChange(findings, clock.now());
+    return pays
+        || PlacementPlanner.allowsRest(channel.roster().size())
+        || (!isClusterBusy.getAsBoolean()
+            && findings.stream().anyMatch(each -> each.signal() == SlownessSignal.PAUSED));
   }
 
   private void chooseAmong(List<Finding> findings) {
@@ -235,11 +256,22 @@ public final class StragglerDetector {
         LifecycleEvent.FOUND_STRAGGLER,
         String.format(
             Locale.ROOT,
-            "%s, by %s: %.1f, where the median is %.1f",
+            "%s, by %s: %.1f, where the median is %.1f%s",
             channel.roster().member(finding.worker()).name(),
             finding.signal().name().toLowerCase(Locale.ROOT),
             finding.slowness(),
-            finding.median()));
+            finding.median(),
+            costOf(finding)));
+  }
+
+  private String costOf(Finding finding) {
+    return finding.addedMillis() == Double.MAX_VALUE
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            "; it adds about %.0f ms to a request, and was first found %d s ago",
+            finding.addedMillis(),
+            accounts.openMillisOf(finding.worker()) / 1_000);
   }
 
   /**

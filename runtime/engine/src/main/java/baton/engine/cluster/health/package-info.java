@@ -7,7 +7,7 @@
  * behind the median, and is made to <em>rest</em>: it stays a member and a standby, but has no
  * other work until it is well. A batch of calls needs nearly every owner, so taking only a part of
  * its work would not help. It is dismissed where it cannot rest, and an outsider must reach all its
- * neighbours to return.
+ * neighbours to return. In a grid it goes only once that pays ({@code WaitAccounts}).
  *
  * <p>Whoever waits for a peer watches it. A member reports for how long its disk has made no
  * progress ({@code StalledMembers}), the leader pings those that a plan waits for, and a link that

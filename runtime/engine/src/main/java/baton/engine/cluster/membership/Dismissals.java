@@ -2,8 +2,10 @@ package baton.engine.cluster.membership;
 
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.support.WorkerClock;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -17,6 +19,10 @@ public final class Dismissals {
 
   private final WorkerClock clock;
   private final Set<String> lastNames = new HashSet<>();
+
+  /** By name, the processes that have been in no roster since they lost their work. */
+  private final Map<String, ClusterMember> away = new HashMap<>();
+
   private long lastAt;
   private int doublings;
 
@@ -36,7 +42,16 @@ public final class Dismissals {
     lastNames.remove(member.name());
   }
 
+  boolean isAway(ClusterMember member) {
+    return member.equals(away.get(member.name()));
+  }
+
+  void entered(List<ClusterMember> members) {
+    members.forEach(member -> away.remove(member.name()));
+  }
+
   void add(List<ClusterMember> dismissed) {
+    dismissed.forEach(member -> away.put(member.name(), member));
     List<String> names = dismissed.stream().map(ClusterMember::name).toList();
     if (lastNames.isEmpty() || clock.now() - lastAt >= 2 * restMillis()) {
       doublings = 0;

@@ -89,6 +89,11 @@ public final class MembershipState {
     return silenceLimit;
   }
 
+  /** Whether that worker was dismissed as slow, and the cluster has lately been busy. */
+  public boolean isReturnToABusyCluster(ClusterMember joiner) {
+    return dismissals.isAway(joiner) && silenceLimit.hasLatelyBeenBusy();
+  }
+
   public void heardOf(long generation) {
     latestKnown = Math.max(latestKnown, generation);
   }

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Plans, on the leader, the changes that are not failures: joins, leaves, rebalancing, the rest of
@@ -37,6 +38,9 @@ import java.util.TreeMap;
  */
 public final class Reconfigurator {
   private static final long LOAD_WINDOW_MILLIS = 500;
+
+  /** Returns wait no longer once they would add one worker for so many. */
+  private static final int MEMBERS_FOR_A_WAITING_RETURN = 8;
 
   private final ClusterMember self;
   private final MembershipSettings settings;
@@ -50,6 +54,7 @@ public final class Reconfigurator {
   private final Periodic turn;
   private final PendingJoins pendingJoins;
   private final JoinBans bans;
+  private final Predicate<ClusterMember> isReturnToABusyCluster;
   private final Set<ClusterMember> leavers = new HashSet<>();
 
   /** The roster's resting members, less those that are well again. */
@@ -91,6 +96,7 @@ public final class Reconfigurator {
       Telemetry telemetry,
       PeerSender peerSender,
       JoinBans bans,
+      Predicate<ClusterMember> isReturnToABusyCluster,
       Roster roster) {
     this.self = self;
     this.settings = settings;
@@ -98,6 +104,7 @@ public final class Reconfigurator {
     this.telemetry = telemetry;
     this.peerSender = peerSender;
     this.bans = bans;
+    this.isReturnToABusyCluster = isReturnToABusyCluster;
     this.roster = roster;
     pendingJoins = new PendingJoins(clock);
     members = Set.copyOf(roster.members());
@@ -374,12 +381,24 @@ public final class Reconfigurator {
         clock.now() - startedAt >= (isBusy ? settings.rampMillis() : LOAD_WINDOW_MILLIS);
     boolean isWanted =
         (unbalanced && isRampOver)
-            || !wanted.equals(roster.members())
+            || (!wanted.equals(roster.members()) && !areOnlyReturnsThatCanWait())
             || !resting.equals(roster.restingMembers());
     if (plan == null && steady && isWanted) {
       adopt(
           PlacementPlanner.balanced(roster, wanted, candidates(), resting), roster.code(), latest);
     }
+  }
+
+  /**
+   * In a busy grid, a few more workers are not worth a stop of all sales. So those that were slow
+   * come back with the next plan, or when it is quiet.
+   */
+  private boolean areOnlyReturnsThatCanWait() {
+    List<JoinCandidate> joins = pendingJoins.all();
+    return !PlacementPlanner.allowsRest(roster.size())
+        && leavers.isEmpty()
+        && MEMBERS_FOR_A_WAITING_RETURN * joins.size() < roster.size()
+        && joins.stream().map(JoinCandidate::member).allMatch(isReturnToABusyCluster);
   }
 
   /**

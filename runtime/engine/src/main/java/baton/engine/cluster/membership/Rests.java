@@ -40,6 +40,7 @@ public final class Rests {
     if (!newlyResting.isEmpty()) {
       dismissals.add(newlyResting);
     }
+    dismissals.entered(roster.members());
     if (newlyResting.contains(self)) {
       boolean isForgiven = clock.now() - endedAt >= MembershipState.SLOWNESS_FORGIVEN_AFTER_MILLIS;
       recentCount = isForgiven ? 1 : recentCount + 1;
