@@ -276,8 +276,7 @@ final class Generation implements MemberChannel {
       case PeerMessage.NotAMember(_, int worker)
           when children.contains(worker) && !enteredChildren.get(worker) ->
           failover.lost(worker, roster.member(worker).name() + " did not get the roster");
-      case PeerMessage.NotAMember(_, int worker) ->
-          failover.broken(roster.member(worker).name() + " is not in this generation");
+      case PeerMessage.NotAMember(_, int worker) -> failover.movedOn(worker);
       case PeerMessage.Suspect report -> asLeader(_ -> failover.told(report));
       case PeerMessage.HealthUpdate healthUpdate -> {
         enteredChildren.set(healthUpdate.from());

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlReader;
 import baton.engine.cluster.control.ControlRecord.Claim;
 import baton.engine.cluster.control.ControlRecord.LeaderAppend;
 import baton.engine.cluster.control.ControlRecord.LeaderProbe;
@@ -28,6 +29,7 @@ import baton.steps.bytes.ByteWriter;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -122,8 +124,7 @@ class ControlLogTest {
     link(link(link(mark, manifest(5, 9)), Samples.roster(generation, 2), next), manifest(9, 12));
     log.streams.get(Streams.CONTROL).get((int) earlier)[9] ^= 1;
 
-    assertThat(ControlLogState.readSince(log, next).batches())
-        .containsExactly(batch(5, 9), batch(9, 12));
+    assertThat(tailSince(next).batches()).containsExactly(batch(5, 9), batch(9, 12));
   }
 
   @Test
@@ -131,9 +132,12 @@ class ControlLogTest {
     long mark = link(founded, manifest(0, 5));
 
     for (long offset : new long[] {mark, mark + 100}) {
-      assertThat(ControlLogState.readSince(log, snapshotAt(5, offset)).batches())
-          .containsExactly(batch(0, 5));
+      assertThat(tailSince(snapshotAt(5, offset)).batches()).containsExactly(batch(0, 5));
     }
+  }
+
+  private ControlLogState tailSince(Snapshot committed) {
+    return new ControlReader(log, () -> false).tail(Optional.of(committed));
   }
 
   private Snapshot snapshotAt(long position, long offset) {

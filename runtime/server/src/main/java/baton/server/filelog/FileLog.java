@@ -137,6 +137,11 @@ public final class FileLog implements PurgeableLog, Closeable {
     }
   }
 
+  @Override
+  public synchronized long end(int stream) {
+    return index.places(stream).isEmpty() ? 0 : index.places(stream).lastKey() + 1;
+  }
+
   /** Takes effect on disk when the next segment begins. */
   @Override
   public synchronized void trim(int stream, long beforeOffset) {

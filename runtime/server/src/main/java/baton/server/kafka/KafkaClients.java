@@ -4,6 +4,7 @@ import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.server.kafka.KafkaReader.FetchTimeout;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,9 +20,6 @@ import org.apache.kafka.common.KafkaException;
 final class KafkaClients implements AutoCloseable {
   private static final int MAX_IDLE_READERS = 4;
 
-  /** A smaller read is quick on any link. */
-  private static final int TELLING_BYTES = 64 << 10;
-
   /**
    * A broker serves one request of a connection at a time, fsync and replication included. So a
    * manifest must not share one with the next batch, nor either with a snapshot.
@@ -35,13 +33,15 @@ final class KafkaClients implements AutoCloseable {
   private final KafkaSettings settings;
   private final ReplicaClient replicas;
   private final Runnable late;
-  private final BlockingDeque<KafkaReader> idleReaders =
-      new LinkedBlockingDeque<>(MAX_IDLE_READERS);
+  private final Map<FetchTimeout, BlockingDeque<KafkaReader>> idleReaders =
+      Map.of(
+          FetchTimeout.USUAL, new LinkedBlockingDeque<>(MAX_IDLE_READERS),
+          FetchTimeout.SLOW_LINK, new LinkedBlockingDeque<>(1));
+  private final LinkSpeed link = new LinkSpeed();
   private final Set<KafkaReader> busyReaders = ConcurrentHashMap.newKeySet();
   private final Patience patience = new Patience();
   private final Appenders usual;
   private final Appenders patient;
-  private volatile boolean isLinkSlow;
   private volatile boolean closed;
 
   /** Runs {@code late} when a call is slow or has failed. */
@@ -84,39 +84,43 @@ final class KafkaClients implements AutoCloseable {
   }
 
   /**
-   * Reads records that may be large. Once that has failed, the link is taken to be slow until such
-   * a read is quick again. A broker that is gone still ends the wait, since these clients are then
-   * replaced.
+   * Reads records that may be large. Once that has failed, the link is taken to be slow. A broker
+   * that is gone still ends the wait, since these clients are then replaced. The control stream is
+   * read during outages, so its failures say nothing of the link.
    */
   List<byte[]> read(int stream, long[] offsets) {
-    FetchTimeout timeout = isLinkSlow ? FetchTimeout.SLOW_LINK : FetchTimeout.USUAL;
     long startNanos = System.nanoTime();
     try {
-      List<byte[]> records = reading(timeout, reader -> reader.read(stream, offsets));
-      long millis = (System.nanoTime() - startNanos) / 1_000_000;
-      if (millis < FetchTimeout.USUAL.requestMillis / 2 && bytesOf(records) >= TELLING_BYTES) {
-        isLinkSlow = false;
-      }
-      return records;
+      return reading(reader -> reader.read(stream, offsets));
     } catch (LogUnavailable failure) {
-      isLinkSlow |= System.nanoTime() - startNanos > FetchTimeout.USUAL.requestMillis * 1_000_000L;
+      if (stream != Streams.CONTROL
+          && System.nanoTime() - startNanos > FetchTimeout.USUAL.requestMillis * 1_000_000L) {
+        link.timedOut();
+      }
       throw failure;
     }
   }
 
-  private static long bytesOf(List<byte[]> records) {
-    return records.stream().mapToLong(record -> record.length).sum();
-  }
-
+  /** If the usual timeout cuts a fetch short, the read is made again with a long one. */
   <T> T reading(Function<KafkaReader, T> read) {
-    return reading(FetchTimeout.USUAL, read);
+    FetchTimeout timeout = link.timeout();
+    try {
+      return reading(timeout, read);
+    } catch (LogUnavailable failure) {
+      if (timeout == FetchTimeout.SLOW_LINK
+          || !(failure.getCause() instanceof KafkaReader.SlowFetch)) {
+        throw failure;
+      }
+      link.timedOut();
+      return reading(FetchTimeout.SLOW_LINK, read);
+    }
   }
 
   private <T> T reading(FetchTimeout timeout, Function<KafkaReader, T> read) {
-    KafkaReader reader = timeout == FetchTimeout.USUAL ? idleReaders.pollFirst() : null;
+    KafkaReader reader = idleReaders.get(timeout).pollFirst();
     boolean answered = false;
     try {
-      reader = reader == null ? new KafkaReader(settings, replicas, timeout, late) : reader;
+      reader = reader == null ? new KafkaReader(settings, replicas, timeout, link, late) : reader;
       busyReaders.add(reader);
       if (closed) {
         throw new LogUnavailable("The connections to the log were closed");
@@ -131,14 +135,14 @@ final class KafkaClients implements AutoCloseable {
         late.run();
       }
       if (reader != null) {
-        release(reader, answered && timeout == FetchTimeout.USUAL);
+        release(reader, timeout, answered);
       }
     }
   }
 
-  private void release(KafkaReader reader, boolean isReusable) {
+  private void release(KafkaReader reader, FetchTimeout timeout, boolean isReusable) {
     busyReaders.remove(reader);
-    if (!isReusable || !idleReaders.offerFirst(reader)) {
+    if (!isReusable || !idleReaders.get(timeout).offerFirst(reader)) {
       reader.close();
     } else if (closed) {
       closeIdleReaders();
@@ -146,8 +150,10 @@ final class KafkaClients implements AutoCloseable {
   }
 
   private void closeIdleReaders() {
-    for (KafkaReader reader; (reader = idleReaders.pollFirst()) != null; ) {
-      reader.close();
+    for (BlockingDeque<KafkaReader> idle : idleReaders.values()) {
+      for (KafkaReader reader; (reader = idle.pollFirst()) != null; ) {
+        reader.close();
+      }
     }
   }
 

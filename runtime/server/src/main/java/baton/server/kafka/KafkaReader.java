@@ -29,19 +29,32 @@ final class KafkaReader implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LATE = Duration.ofMillis(100);
 
-  /** How long to wait for records. The bytes of a fetch that times out are thrown away. */
+  /** More than the answers to a consumer's other requests take. */
+  private static final int FLOWING_BYTES = 8 << 10;
+
+  /** A fetch was cut short while its bytes were still coming, so another replica would not help. */
+  static final class SlowFetch extends KafkaException {
+    SlowFetch(String message) {
+      super(message);
+    }
+  }
+
+  /**
+   * How long a fetch may take, and how long no byte may come. The bytes of one that times out are
+   * thrown away.
+   */
   enum FetchTimeout {
     /** A broker that has stopped answering costs little time. */
     USUAL(700, TIMEOUT),
     /** A record of a megabyte crosses even a slow and shared link. */
-    SLOW_LINK(30_000, Duration.ofSeconds(30));
+    SLOW_LINK(120_000, Duration.ofSeconds(10));
 
     final int requestMillis;
-    private final Duration pollTimeout;
+    private final Duration silence;
 
-    FetchTimeout(int requestMillis, Duration pollTimeout) {
+    FetchTimeout(int requestMillis, Duration silence) {
       this.requestMillis = requestMillis;
-      this.pollTimeout = pollTimeout;
+      this.silence = silence;
     }
   }
 
@@ -50,12 +63,19 @@ final class KafkaReader implements AutoCloseable {
   private final List<TopicPartition> partitions;
   private final ReplicaClient replicas;
   private final Runnable late;
+  private final LinkSpeed link;
 
   /** Whether the consumer is about to call an answer corrupt that only needs a second replica. */
   private boolean isUnchecked;
 
   /** Runs {@code late} when an answer is slow to come. */
-  KafkaReader(KafkaSettings settings, ReplicaClient replicas, FetchTimeout timeout, Runnable late) {
+  KafkaReader(
+      KafkaSettings settings,
+      ReplicaClient replicas,
+      FetchTimeout timeout,
+      LinkSpeed link,
+      Runnable late) {
+    this.link = link;
     this.timeout = timeout;
     this.replicas = replicas;
     this.late = late;
@@ -112,13 +132,8 @@ final class KafkaReader implements AutoCloseable {
 
   /** It skips what is trimmed meanwhile, and fails if the broker shows less than the known end. */
   void visitFrom(int stream, long offset, long knownEnd, Consumer<Entry> visitor) {
+    long end = end(stream, knownEnd);
     TopicPartition partition = turnTo(stream);
-    long end = endOf(partition);
-    if (end < knownEnd) {
-      throw new LogUnavailable(
-          "A log node ends %s at offset %d, although it has reached %d"
-              .formatted(partition, end, knownEnd));
-    }
     try {
       visitRange(partition, offset, end, visitor);
     } catch (OffsetOutOfRangeException trimmed) {
@@ -126,6 +141,18 @@ final class KafkaReader implements AutoCloseable {
       // The trim may have gone past the end that was read before it.
       visitRange(partition, Math.max(offset, first), Math.max(end, endOf(partition)), visitor);
     }
+  }
+
+  /** Fails if the broker shows less than the known end. */
+  long end(int stream, long knownEnd) {
+    TopicPartition partition = turnTo(stream);
+    long end = endOf(partition);
+    if (end < knownEnd) {
+      throw new LogUnavailable(
+          "A log node ends %s at offset %d, although it has reached %d"
+              .formatted(partition, end, knownEnd));
+    }
+    return end;
   }
 
   /** Empty if that record has been trimmed. */
@@ -168,13 +195,17 @@ final class KafkaReader implements AutoCloseable {
     consumer.seek(partition, offset);
     consumer.resume(List.of(partition));
     List<Entry> entries = new ArrayList<>();
+    long beganMillis = MonotonicTime.INSTANCE.hiResClockMs();
     try {
       for (ConsumerRecord<byte[], byte[]> record : poll()) {
         if (record.offset() == offset + entries.size()) {
           entries.add(new Entry(record.offset(), record.value()));
         }
       }
-    } catch (OffsetOutOfRangeException | WakeupException | InterruptException notDamage) {
+    } catch (OffsetOutOfRangeException
+        | SlowFetch
+        | WakeupException
+        | InterruptException notDamage) {
       throw notDamage;
     } catch (KafkaException damaged) {
       if (!isUnchecked) {
@@ -183,6 +214,9 @@ final class KafkaReader implements AutoCloseable {
     } finally {
       isUnchecked = false;
     }
+    link.fetched(
+        entries.stream().mapToLong(entry -> entry.bytes().length).sum(),
+        MonotonicTime.INSTANCE.hiResClockMs() - beganMillis);
     return entries.isEmpty() ? replicas.fetch(partition.partition(), offset) : entries;
   }
 
@@ -206,13 +240,38 @@ final class KafkaReader implements AutoCloseable {
     return partitions.get(stream);
   }
 
+  /** Empty after a silence. It never waits for the same fetch to be made again. */
   private ConsumerRecords<byte[], byte[]> poll() {
+    long beganMillis = MonotonicTime.INSTANCE.hiResClockMs();
+    long heardMillis = beganMillis;
     ConsumerRecords<byte[], byte[]> records = consumer.poll(LATE);
-    if (records.isEmpty()) {
-      late.run();
-      records = consumer.poll(timeout.pollTimeout.minus(LATE));
+    if (!records.isEmpty()) {
+      return records;
+    }
+    late.run();
+    double received = receivedBytes();
+    while ((records = consumer.poll(LATE)).isEmpty()) {
+      long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
+      if (receivedBytes() - received >= FLOWING_BYTES) {
+        received = receivedBytes();
+        heardMillis = nowMillis;
+      }
+      if (heardMillis > beganMillis && nowMillis - beganMillis >= timeout.requestMillis) {
+        throw new SlowFetch("a fetch takes over " + timeout.requestMillis + " ms");
+      } else if (nowMillis - heardMillis >= timeout.silence.toMillis()) {
+        break;
+      }
     }
     return records;
+  }
+
+  /** Kafka counts these as they come, and not only once an answer is whole. */
+  private double receivedBytes() {
+    return consumer.metrics().entrySet().stream()
+        .filter(metric -> metric.getKey().name().equals("incoming-byte-total"))
+        .filter(metric -> metric.getKey().group().equals("consumer-metrics"))
+        .mapToDouble(metric -> (Double) metric.getValue().metricValue())
+        .sum();
   }
 
   /** Makes the present or the next call fail. Any thread may call it. */

@@ -41,6 +41,11 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   }
 
   @Override
+  public long end(int stream) {
+    return log.end(stream);
+  }
+
+  @Override
   public void confirmEnd(int stream) {
     log.confirmEnd(stream);
   }

@@ -233,6 +233,7 @@ final class LogOracle {
     switch (record) {
       case ControlRecord.Claim claim when claim.deposes() == generation -> {
         generation = lastCommitted = offset;
+        OutlineAudit.check(log.view());
       }
       case ControlRecord.LeaderAppend append
           when append.generation() == generation && append.previous() == lastCommitted -> {

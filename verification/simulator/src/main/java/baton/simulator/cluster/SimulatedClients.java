@@ -84,6 +84,14 @@ final class SimulatedClients {
     }
   }
 
+  /** Sends each call once, at equal gaps, so that some come late whatever is drawn. */
+  void sendEvenlyOver(long micros) {
+    for (int i = 0; i < calls.size(); i++) {
+      Submission.Call call = calls.get(i);
+      askAfter(micros * i / calls.size(), List.of(new SentRequest(call, call.requestId(), false)));
+    }
+  }
+
   /** Sends every call once more. */
   void repeatAll() {
     askAfter(

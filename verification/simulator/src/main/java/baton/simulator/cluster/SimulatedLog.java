@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  * damaged bytes.
  */
 final class SimulatedLog {
+  final LogNodeLinks links;
   private final EventLoop eventLoop;
   private final List<List<byte[]>> streams =
       Stream.<List<byte[]>>generate(ArrayList::new).limit(Streams.COUNT).toList();
@@ -84,6 +85,7 @@ final class SimulatedLog {
 
   SimulatedLog(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
+    links = new LogNodeLinks(eventLoop);
   }
 
   void observeControl(ObjLongConsumer<byte[]> observer) {
@@ -215,6 +217,36 @@ final class SimulatedLog {
     return new Connection(isCutOff, _ -> isCutOff.getAsBoolean(), itsBucket, timedOut);
   }
 
+  /** The streams as they are, for a judge. It never fails, costs nothing and draws no number. */
+  Log view() {
+    return new Log() {
+      @Override
+      public List<byte[]> read(int stream, long[] offsets) {
+        if (offsets[0] < starts[stream]) {
+          throw new AssertionError("offset " + offsets[0] + " of stream " + stream + " is trimmed");
+        }
+        return Arrays.stream(offsets).mapToObj(offset -> archived(stream, offset)).toList();
+      }
+
+      @Override
+      public List<Entry> readFrom(int stream, long offset) {
+        return LongStream.range(Math.max(offset, starts[stream]), recordCount(stream))
+            .mapToObj(at -> new Entry(at, archived(stream, at)))
+            .toList();
+      }
+
+      @Override
+      public long[] append(int stream, List<byte[]> records) {
+        throw new UnsupportedOperationException("a view only reads");
+      }
+
+      @Override
+      public void trim(int stream, long beforeOffset) {
+        throw new UnsupportedOperationException("a view only reads");
+      }
+    };
+  }
+
   boolean isHealthy() {
     return flakiness == 0 && downUntil[Streams.CONTROL] <= eventLoop.now();
   }
@@ -286,7 +318,7 @@ final class SimulatedLog {
 
     @Override
     public List<byte[]> read(int stream, long[] offsets) {
-      if (holdsUpReads || fails(stream)) {
+      if ((holdsUpReads && stream != Streams.CONTROL) || fails(stream)) {
         throw timeout();
       }
       if (showsLosses && offsets[offsets.length - 1] >= streams.get(stream).size()) {
@@ -301,17 +333,26 @@ final class SimulatedLog {
 
     @Override
     public List<Entry> readFrom(int stream, long offset) {
+      List<Entry> entries = new ArrayList<>();
+      visitFrom(stream, offset, entries::add);
+      return entries;
+    }
+
+    @Override
+    public void visitFrom(int stream, long offset, Consumer<Entry> visitor) {
+      LongStream.range(Math.max(offset, starts[stream]), end(stream))
+          .forEach(at -> visitor.accept(new Entry(at, fetch(stream, at))));
+    }
+
+    @Override
+    public long end(int stream) {
       if (fails(stream)) {
         throw timeout();
       }
       long end =
           streams.get(stream).size()
               - (eventLoop.chance(flakiness) ? eventLoop.random.nextInt(4) : 0);
-      return LongStream.range(
-              Math.max(offset, starts[stream]),
-              Math.max(showsOnlyConfirmedRecords ? 0 : end, confirmedEnds[stream]))
-          .mapToObj(at -> new Entry(at, fetch(stream, at)))
-          .toList();
+      return Math.max(showsOnlyConfirmedRecords ? 0 : end, confirmedEnds[stream]);
     }
 
     @Override
@@ -409,6 +450,9 @@ final class SimulatedLog {
 
     private byte[] fetch(int stream, long offset) {
       byte[] record = archived(stream, offset);
+      if (!links.send(stream, record.length)) {
+        throw timeout();
+      }
       if (!eventLoop.chance(stream == Streams.CONTROL ? flakiness / 20 : flakiness)) {
         return record;
       }

@@ -353,9 +353,11 @@ final class SimulatedProcess implements Platform {
     cluster.runningEnvironment = environment;
     int writesBefore = machine.disk.writeCount();
     long appendsBefore = cluster.log.appendCount();
+    var _ = cluster.log.links.takeJobMicros();
     try {
       Runnable result = job.run();
       long micros = timedOut ? eventLoop.span(10 * MILLI, 2 * SECOND) : cluster.jobMicros();
+      micros = Math.max(micros, cluster.log.links.takeJobMicros());
       micros += cluster.log.appendCount() > appendsBefore ? cluster.appendMicros : 0;
       if (machine.diskLagMicros > 0 && machine.disk.writeCount() > writesBefore) {
         micros += machine.diskLagMicros;

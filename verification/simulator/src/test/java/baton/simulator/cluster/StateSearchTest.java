@@ -143,7 +143,7 @@ class StateSearchTest extends ClusterFixture {
     findAClashWithWhatWasMetBefore(() -> notices.contains(LifecycleEvent.CLAIM_WON));
     cluster.settings = cluster.settings.with("snapshotMillis", 3_000);
     form(3);
-    clients.sendOver(5 * SECOND);
+    clients.sendEvenlyOver(5 * SECOND);
     eventLoop.runFor(5 * SECOND);
 
     deploy(member, SimulatedReleases.droppingAKind(1));
@@ -159,7 +159,7 @@ class StateSearchTest extends ClusterFixture {
     boolean[] isLater = {false};
     findAClashWithWhatWasMetBefore(() -> isLater[0]);
     form(3);
-    clients.sendOver(4 * SECOND);
+    clients.sendEvenlyOver(4 * SECOND);
     eventLoop.runFor(2 * SECOND);
     cluster.log.takeDown(Streams.CODE, seconds * SECOND);
 

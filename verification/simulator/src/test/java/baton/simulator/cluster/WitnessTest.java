@@ -8,6 +8,7 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlReader;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Snapshot;
@@ -615,7 +616,7 @@ class WitnessTest {
     int stream = streamOfTheLastDelta();
     int end = recordCounts().get(stream);
     Log log = cluster.log.connect(() -> false, () -> {});
-    witnessOn(log).readLog("worker");
+    witnessOn(log).readLog(new ControlReader(log, () -> false), "worker");
     cluster.log.lateLandingChance = 0;
     cluster.log.refusesAppends = each -> each == Streams.OBJECTIONS;
     cluster.log.loseLastRecord(stream);
@@ -871,9 +872,10 @@ class WitnessTest {
     Log log = cluster.log.connect(() -> false, () -> {});
     Witness check = witnessOn(log);
 
-    check.readLog("worker");
+    check.readLog(new ControlReader(log, () -> false), "worker");
     witness.disk.dropSetAside(own);
-    assertThat(check.readLog("worker").snapshot()).contains(latest());
+    assertThat(check.readLog(new ControlReader(log, () -> false), "worker").snapshot())
+        .contains(latest());
   }
 
   @Test

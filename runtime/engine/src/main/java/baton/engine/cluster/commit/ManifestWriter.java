@@ -152,7 +152,7 @@ public final class ManifestWriter {
       long memoryBytes,
       int runner) {
     if (parts.size() == 1 && parts.getFirst() instanceof Payload.InlinePayload(byte[] input)) {
-      if (tailBudget.isHalfSpent() || wouldOverflow(input)) {
+      if (!tailBudget.hasRoomInManifests() || wouldOverflow(input)) {
         context.telemetry().count("overflowed_input_bytes", input.length);
         overflow.add(
             input,

@@ -18,7 +18,11 @@ public final class TailBudget {
   /** Input beside the manifests takes no memory, but the log must keep it and a replay read it. */
   private static final int APPENDED_BYTES_FOR_A_COUNTED_BYTE = 16;
 
+  /** The winner of a claim reads this from one log node, while all sales wait. */
+  private static final long MAX_INLINE_BYTES = 32 << 20;
+
   private long maxBytes = Long.MAX_VALUE;
+  private long inlineBytes;
   private long bytes;
 
   /** Lowers the bound to what a worker with that heap can hold. */
@@ -26,7 +30,12 @@ public final class TailBudget {
     maxBytes = Math.min(maxBytes, heapBytes / TAILS_IN_A_HEAP);
   }
 
-  /** A snapshot is then due, and no more input goes inside manifests. */
+  /** Otherwise input is appended beside the manifests. */
+  boolean hasRoomInManifests() {
+    return !isHalfSpent() && inlineBytes < MAX_INLINE_BYTES;
+  }
+
+  /** A snapshot is then due. */
   public boolean isHalfSpent() {
     return bytes > maxBytes / 2;
   }
@@ -39,13 +48,23 @@ public final class TailBudget {
   /** Counts one batch. */
   void add(List<Payload> parts) {
     bytes += bytesOf(parts);
+    inlineBytes += inlineBytesOf(parts);
   }
 
   void remove(List<Payload> parts) {
     bytes -= bytesOf(parts);
+    inlineBytes -= inlineBytesOf(parts);
     if (bytes < 0) {
       throw new IllegalStateException("a snapshot holds a batch that was never in the tail");
     }
+  }
+
+  private static long inlineBytesOf(List<Payload> parts) {
+    long sum = 0;
+    for (Payload part : parts) {
+      sum += part instanceof Payload.InlinePayload(byte[] input) ? input.length : 0;
+    }
+    return sum;
   }
 
   private static long bytesOf(List<Payload> parts) {

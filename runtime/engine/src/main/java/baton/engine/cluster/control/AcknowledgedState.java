@@ -7,6 +7,7 @@ import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.Streams;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * All that had been acknowledged when a read began, of which the control stream may lack the last
@@ -29,6 +30,12 @@ public record AcknowledgedState(ControlLogState copied, ControlLogState whole) {
    * @param first read to a confirmed end. It lists every spool that an acknowledgment rested on
    */
   public static AcknowledgedState after(ControlLogState first, Log log) {
+    return after(first, log, () -> first.readOn(log));
+  }
+
+  /** Likewise, for a state that is brought up to date in another way, such as an outline. */
+  public static AcknowledgedState after(
+      ControlLogState first, Log log, Supplier<ControlLogState> readAgain) {
     if (first.openSpools().isEmpty()) {
       return new AcknowledgedState(first, first);
     }
@@ -46,7 +53,7 @@ public record AcknowledgedState(ControlLogState copied, ControlLogState whole) {
     }
     // The control stream comes last, since the spools may have been trimmed meanwhile.
     log.confirmEnd(Streams.CONTROL);
-    ControlLogState copied = first.readOn(log);
+    ControlLogState copied = readAgain.get();
     List<SpooledManifest> spooled = readings.after(copied.openSpools());
     if (!spooled.isEmpty() && !readings.mayHaveCommitted(spooled.getLast())) {
       spooled.removeLast();

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -65,7 +66,10 @@ public final class ControlLogState {
 
   private OpenSpools openSpools = OpenSpools.NONE;
 
-  private ControlLogState() {}
+  private LandmarkIndex landmarks = new LandmarkIndex();
+  private boolean isOutline;
+
+  ControlLogState() {}
 
   /** One that tells the same, but cannot read on. */
   ControlLogState copy() {
@@ -90,90 +94,39 @@ public final class ControlLogState {
     copy.lastBlobs = lastBlobs;
     copy.largestWorker = largestWorker;
     copy.openSpools = openSpools;
+    copy.landmarks = landmarks.copy();
+    copy.isOutline = isOutline;
     return copy;
   }
 
-  /** Blocks. */
+  /** Blocks, and reads the whole stream. Workers use a {@link ControlReader}. */
   public static ControlLogState read(Log log) {
-    return Fold.from(log, 0).finish();
+    ControlFold fold = new ControlFold(0);
+    return fold.readOn(log, _ -> {}).orElseThrow(fold::failure);
   }
 
   /**
-   * Blocks, and reads only what follows the cut of a snapshot that is known to be committed. That
-   * is enough, since its record repeats all else that a leader needs. The log is trimmed only every
-   * few seconds, which under load is tens of megabytes.
+   * A state without batches, which cannot read on.
+   *
+   * @param last a record that is committed
+   * @param landmarks the records that it names
+   * @param head it and all later ones, by offset
    */
-  public static ControlLogState readSince(Log log, Snapshot committed) {
-    Fold tail = Fold.from(log, committed.streamOffsets().get(Streams.CONTROL));
-    try {
-      if (!tail.isEmpty()) {
-        return tail.finish();
-      }
-    } catch (LogUnavailable _) {
-      // A log that has gone back lacks that snapshot, and only the whole says where it ends.
-    }
-    return read(log);
-  }
-
-  /**
-   * Builds a state one record at a time, since the stream may hold far more than what follows its
-   * last snapshot. After a gap it starts again, as in a log that was trimmed up to there.
-   */
-  private static final class Fold implements Consumer<Log.Entry> {
-    private static final long NONE = -1;
-
-    /** The records so far, while none of them is known to be committed. */
-    private final List<Log.Entry> unanchored = new ArrayList<>();
-
-    /** Null until one is. */
-    private ControlLogState logState;
-
-    private long start = NONE;
-    private long end = NONE;
-    private long skipped = NONE;
-
-    static Fold from(Log log, long offset) {
-      Fold fold = new Fold();
-      log.visitFrom(Streams.CONTROL, offset, fold);
-      return fold;
-    }
-
-    @Override
-    public void accept(Log.Entry entry) {
-      if (entry.offset() != end) {
-        skipped = end;
-        start = entry.offset();
-        logState = start == 0 ? new ControlLogState() : null;
-        unanchored.clear();
-      }
-      end = entry.offset() + 1;
-      if (logState != null) {
-        logState.follow(entry);
-        return;
-      }
-      unanchored.add(entry);
-      if (ControlRecord.from(entry) instanceof LeaderAppend append
-          && append.previous() >= start
-          && append.previous() < end) {
-        int anchor = (int) (append.previous() - start);
-        logState = before(unanchored.get(anchor));
-        unanchored.subList(anchor, unanchored.size()).forEach(logState::follow);
-        unanchored.clear();
+  static ControlLogState outlineOf(
+      LeaderAppend last, List<ControlRecord> landmarks, SortedMap<Long, ControlRecord> head) {
+    ControlLogState outline = new ControlLogState();
+    outline.isOutline = true;
+    for (ControlRecord landmark : landmarks) {
+      switch (landmark) {
+        case Claim claim -> outline.leader = claim.claimant();
+        case LeaderAppend append -> append.entries().forEach(outline::take);
+        case LeaderProbe _ -> throw new LogUnavailable("the control log lacks a landmark");
       }
     }
-
-    boolean isEmpty() {
-      return start == NONE;
-    }
-
-    ControlLogState finish() {
-      if (isEmpty()) {
-        return new ControlLogState();
-      } else if (logState == null || !logState.isWhole(start)) {
-        throw skipped == NONE ? trimmedMeanwhile() : skipOf(skipped);
-      }
-      return logState;
-    }
+    outline.generation = last.generation();
+    outline.lastCommitted = last.previous();
+    head.forEach(outline::follow);
+    return outline;
   }
 
   /**
@@ -181,9 +134,14 @@ public final class ControlLogState {
    * state, changed, or a new one if the log no longer has those few.
    */
   public ControlLogState readOn(Log log) {
+    return followSequel(log, _ -> {}) ? this : read(log);
+  }
+
+  /** Blocks. Returns whether the log still had the last few records. */
+  boolean followSequel(Log log, Consumer<Log.Entry> observer) {
     Sequel sequel = new Sequel();
-    log.visitFrom(Streams.CONTROL, sequel.expected, sequel);
-    return sequel.fits && sequel.known.isEmpty() ? this : read(log);
+    log.visitFrom(Streams.CONTROL, sequel.expected, observer.andThen(sequel));
+    return sequel.fits && sequel.known.isEmpty();
   }
 
   /** Follows new records, as long as the unsettled ones before them are unchanged. */
@@ -302,6 +260,18 @@ public final class ControlLogState {
     return openSpools;
   }
 
+  /** For the winner of a claim, which goes on with it. */
+  LandmarkIndex landmarks() {
+    requireBatches();
+    return landmarks.copy();
+  }
+
+  private void requireBatches() {
+    if (isOutline) {
+      throw new IllegalStateException("an outline has no batches");
+    }
+  }
+
   /** Takes in the manifests that follow the control stream's last. Do not read on after that. */
   void adopt(List<SpooledManifest> spooled) {
     spooled.forEach(manifest -> manifest.entries().forEach(this::take));
@@ -321,6 +291,7 @@ public final class ControlLogState {
    * hold the first calls of the first of them.
    */
   public List<LoggedBatch> batches() {
+    requireBatches();
     return Collections.unmodifiableList(batches);
   }
 
@@ -383,7 +354,7 @@ public final class ControlLogState {
    * Where to start in a log whose beginning was trimmed. The anchor is a record that a later append
    * names as its predecessor, and which is therefore known to be committed.
    */
-  private static ControlLogState before(Log.Entry anchor) {
+  static ControlLogState before(Log.Entry anchor) {
     ControlLogState logState = new ControlLogState();
     switch (ControlRecord.from(anchor)) {
       case Claim claim -> logState.generation = claim.deposes();
@@ -397,19 +368,24 @@ public final class ControlLogState {
     return logState;
   }
 
-  private void follow(Log.Entry entry) {
+  void follow(Log.Entry entry) {
     ControlRecord record = ControlRecord.from(entry);
-    long offset = entry.offset();
     unsettled.add(entry);
+    follow(entry.offset(), record);
+  }
+
+  private void follow(long offset, ControlRecord record) {
     switch (record) {
       case Claim claim when claim.deposes() == generation -> {
         generation = offset;
         leader = claim.claimant();
+        landmarks.claimed(offset);
         committed(offset);
       }
       case LeaderAppend append
           when append.generation() == generation && append.previous() == lastCommitted -> {
         append.entries().forEach(this::take);
+        landmarks.committed(offset, append.entries());
         unsettled.removeIf(earlier -> earlier.offset() <= append.previous());
         committed(offset);
       }
@@ -468,7 +444,7 @@ public final class ControlLogState {
     ClusterVersion.requireReadable(version);
   }
 
-  private boolean isWhole(long start) {
+  boolean isWhole(long start) {
     if (snapshot == null || roster == null) {
       return start == 0;
     }
@@ -493,11 +469,7 @@ public final class ControlLogState {
     return true;
   }
 
-  private static LogUnavailable trimmedMeanwhile() {
-    return new LogUnavailable("the control log lacks its last snapshot or a manifest after it");
-  }
-
-  private static LogUnavailable skipOf(long offset) {
+  static LogUnavailable skipOf(long offset) {
     return new LogUnavailable("a read of the control log skipped offset " + offset);
   }
 }

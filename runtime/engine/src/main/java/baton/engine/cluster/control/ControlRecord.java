@@ -13,6 +13,7 @@ import baton.steps.bytes.Tag;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One record of the control log. Being in the log is not enough: a record is committed only if it
@@ -33,11 +34,21 @@ public sealed interface ControlRecord {
    * A leader's entries. They are committed only if their generation is the latest, and {@code
    * previous} is the offset of the last committed record. A leader names only a record that it
    * knows to be committed, so even a rejected append proves that its {@code previous} was.
+   *
+   * @param landmarks a hint, which older releases neither write nor read
    */
   @Tag(2)
   record LeaderAppend(
-      @Tag(1) long generation, @Tag(2) long previous, @Tag(3) List<ControlEntry> entries)
-      implements ControlRecord {}
+      @Tag(1) long generation,
+      @Tag(2) long previous,
+      @Tag(3) List<ControlEntry> entries,
+      @Tag(4) Optional<Landmarks> landmarks)
+      implements ControlRecord {
+    /** For a writer that no worker follows for long, such as a restore. */
+    public LeaderAppend(long generation, long previous, List<ControlEntry> entries) {
+      this(generation, previous, entries, Optional.empty());
+    }
+  }
 
   /** Asks a leader that cannot be reached to show that it is alive, by appending a record. */
   @Tag(3)

@@ -9,6 +9,10 @@
  * gave out each position, and which positions a restore has skipped, so that readers can tell two
  * histories apart.
  *
+ * <p>The <em>tail</em> is all that follows the last snapshot's cut. Only the winner of a claim
+ * reads it. The others read an <em>outline</em> ({@code ControlReader}), from the last records and
+ * the {@code Landmarks} that those name.
+ *
  * <p>An append to the control stream waits for every replica that is in sync. So a manifest first
  * goes to the <em>spools</em>, of which each of three log nodes has one, and is copied to the
  * control stream behind the reply. All other entries go there alone. With no spool open, the

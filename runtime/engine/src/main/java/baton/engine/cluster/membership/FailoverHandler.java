@@ -3,6 +3,7 @@ package baton.engine.cluster.membership;
 import static baton.engine.cluster.support.WorkerClock.NEVER;
 
 import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlReader;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
@@ -86,6 +87,7 @@ public final class FailoverHandler implements Links.Trouble {
   private final Log log;
   private final PeerSender peerSender;
   private final Jobs jobs;
+  private final ControlReader reader;
   private final MembershipState membership;
   private final Roster roster;
   private final Supplier<Snapshot> latestSnapshot;
@@ -114,6 +116,17 @@ public final class FailoverHandler implements Links.Trouble {
   private final List<Integer> electorate;
   private long troubledSince = NEVER;
   private long canvassedAt = NEVER;
+
+  /**
+   * When the next generation last came closer. Timeouts count from then, so they never cut work
+   * short.
+   */
+  private long advancedAt;
+
+  private long lastProgress;
+
+  /** The workers that have said that they are in this generation no more. */
+  private final Set<Integer> movedOn = new TreeSet<>();
 
   private Roster plan;
   private boolean hasHeardSilence;
@@ -163,6 +176,7 @@ public final class FailoverHandler implements Links.Trouble {
     this.latestSnapshot = latestSnapshot;
     this.drain = drain;
     this.outcomes = outcomes;
+    reader = new ControlReader(log, jobs::isClosed);
     self = roster.indexOf(ownMember);
     timeouts = Timeouts.of(settings, roster.size());
     electorate = electorateOf(self, roster);
@@ -227,6 +241,12 @@ public final class FailoverHandler implements Links.Trouble {
     }
   }
 
+  /** That worker has answered a ping as an outsider, or from a later generation. */
+  public void movedOn(int worker) {
+    movedOn.add(worker);
+    broken(roster.member(worker).name() + " is not in this generation");
+  }
+
   /** Ends the generation, and accuses nobody. */
   public void broken(String why) {
     if (!isTroubled()) {
@@ -286,7 +306,9 @@ public final class FailoverHandler implements Links.Trouble {
         && leaderCheck.isDue(timeouts.heartbeatMillis())) {
       links.pingOnce(BroadcastTree.LEADER); // All who watch it may have been cut off with it.
     }
-    if (claiming && clock.now() - troubledSince >= claimTimeoutMillis()) {
+    noteProgress();
+    long stalledMillis = clock.now() - Math.max(troubledSince, advancedAt);
+    if (claiming && stalledMillis >= claimTimeoutMillis()) {
       outcomes.gaveUp("it cannot reach the log");
     }
     if (!isTroubled() || claiming) {
@@ -294,8 +316,7 @@ public final class FailoverHandler implements Links.Trouble {
     }
     long timeoutMillis = isClaimAwaited() ? claimTimeoutMillis() : timeouts.timeoutMillis();
     // A roster that is committed waits for the log no longer, so one that has not come is lost.
-    if (clock.now() - troubledSince >= timeoutMillis
-        || clock.now() - rosterSeenAt >= timeouts.timeoutMillis()) {
+    if (stalledMillis >= timeoutMillis || clock.now() - rosterSeenAt >= timeouts.timeoutMillis()) {
       outcomes.gaveUp(
           canvassedAt == NEVER || claimed
               ? "no next generation came"
@@ -304,6 +325,30 @@ public final class FailoverHandler implements Links.Trouble {
       report();
     }
     claimIfSupported();
+  }
+
+  /**
+   * A claimant gives up by itself if the log is silent. So while it answers as a member, it is
+   * reading the tail, and the others' wait is never less than one silence from its end.
+   */
+  private void noteProgress() {
+    if (reader.progress() != lastProgress) {
+      lastProgress = reader.progress();
+      advancedAt = clock.now();
+    } else if (isTroubled() && !claiming && isClaimAwaited() && isClaimantAtWork()) {
+      long lastMoment = clock.now() + timeouts.silenceMillis() - claimTimeoutMillis();
+      advancedAt = Math.max(advancedAt, lastMoment);
+    }
+  }
+
+  private boolean isClaimantAtWork() {
+    if (canvassedAt != NEVER && (winner == null || winner.hasRoster())) {
+      return false;
+    }
+    int claimant = canvassedAt == NEVER ? BroadcastTree.LEADER : winner.worker();
+    return !movedOn.contains(claimant)
+        && clock.now() - troubledSince < settings.stuckMillis()
+        && links.hasAnsweredSince(claimant, clock.now() - timeouts.silenceMillis());
   }
 
   /** Call it on each pong and commit too, so that a claim waits for no tick. */
@@ -337,15 +382,16 @@ public final class FailoverHandler implements Links.Trouble {
       claimAfter(suspect.generation());
     } else if (!suspect.hasRoster() && clock.now() - suspect.seenAt() >= timeouts.silenceMillis()) {
       claiming = true;
-      readLog(
-          logState -> {
-            judge(logState);
-            if (winner != null
-                && winner.generation() == suspect.generation()
-                && !winner.hasRoster()) {
-              claimAfter(suspect.generation());
-            }
-          });
+      attempt(
+              logState -> {
+                judge(logState);
+                if (winner != null
+                    && winner.generation() == suspect.generation()
+                    && !winner.hasRoster()) {
+                  claimAfter(suspect.generation());
+                }
+              })
+          .findWinner();
     }
   }
 
@@ -435,7 +481,7 @@ public final class FailoverHandler implements Links.Trouble {
     jobs.attempt(
         () -> {
           new ControlRecord.LeaderProbe().appendTo(log);
-          return ControlLogState.readSince(log, latest);
+          return reader.outline(Optional.of(latest));
         },
         logState -> {
           isProbingLeader = false;
@@ -545,18 +591,21 @@ public final class FailoverHandler implements Links.Trouble {
   }
 
   private void claimAfter(long generation) {
+    boolean isFavourite = !claimed && (plan != null || self <= BroadcastTree.LEADER + 1);
     claimed = true;
     claiming = true;
     winner = null;
     rosterSeenAt = NEVER;
     askStandbys();
-    ControlRecord claim = new ControlRecord.Claim(generation, ownMember);
-    new ClaimAttempt(jobs, log, telemetry, this::judge).start(claim, latestSnapshot.get());
+    if (isFavourite) {
+      attempt(this::judge).claimAsFavourite(generation);
+    } else {
+      attempt(this::judge).claimUnlessBeaten(generation);
+    }
   }
 
-  private void readLog(Consumer<ControlLogState> then) {
-    Snapshot latest = latestSnapshot.get();
-    jobs.insist(_ -> ControlLogState.readSince(log, latest), then);
+  private ClaimAttempt attempt(Consumer<ControlLogState> done) {
+    return new ClaimAttempt(jobs, log, reader, telemetry, ownMember, latestSnapshot.get(), done);
   }
 
   /** The answers that come while the claim goes through the log are used. None is waited for. */

@@ -5,6 +5,7 @@ import static baton.engine.cluster.support.WorkerClock.NEVER;
 import baton.engine.cluster.code.ProgramCache;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlReader;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.JoinCandidate;
@@ -41,6 +42,7 @@ public final class Joiner {
   private final Log log;
   private final PeerSender peerSender;
   private final Jobs jobs;
+  private final ControlReader reader;
   private final MembershipState membership;
   private final LocalSnapshotStore localStore;
   private final ProgramCache programCache;
@@ -104,6 +106,7 @@ public final class Joiner {
     this.membership = membership;
     this.won = won;
     jobs = newJobs.get();
+    reader = new ControlReader(log, jobs::isClosed);
     heartbeat = new Periodic(clock);
     timeouts = Timeouts.of(settings, 1);
     startedAt = clock.now();
@@ -254,7 +257,7 @@ public final class Joiner {
   private void consult() {
     busy = true;
     jobs.attempt(
-        () -> localStore.witness().readLog(self.name()),
+        () -> localStore.witness().readLog(reader, self.name()),
         logState -> {
           membership.logAccepted();
           rest();
@@ -282,7 +285,7 @@ public final class Joiner {
       return;
     }
     if (membership.mayLead(logState) && logState.generation() <= acknowledgedOffset) {
-      won.accept(new WonClaim.Cold(logState, membership.hasServed()));
+      readTailAndLead(logState);
       return;
     }
     learn(logState);
@@ -302,6 +305,19 @@ public final class Joiner {
     }
   }
 
+  private void readTailAndLead(ControlLogState outline) {
+    busy = true;
+    jobs.attempt(
+        () -> reader.tail(outline.snapshot()),
+        logState -> {
+          rest();
+          if (membership.mayLead(logState) && logState.generation() == outline.generation()) {
+            won.accept(new WonClaim.Cold(logState, membership.hasServed()));
+          }
+        },
+        this::rest);
+  }
+
   /**
    * If a leader was dismissed, the next one is about to claim. One that has failed by itself would
    * come first, and fail again. So it waits until the others have given up on it, and have probed
@@ -316,10 +332,15 @@ public final class Joiner {
 
   private void learn(ControlLogState logState) {
     boolean isFirstLook = leader == null;
+    boolean isFollowing = joinProbe != null && logState.generation() == generation;
     logState.leader().ifPresent(member -> follow(logState.generation(), member));
     logState.code().ifPresent(programCache::get); // It loads while the others gather.
     logState.roster().ifPresent(roster -> joinProbe(roster, logState.agreedSettings()));
     if (logState.lastCommitted() != lastCommitted) {
+      if (isFollowing && !leaderIsGone) {
+        // Each look at a busy leader reads a large record, and can only say again that it lives.
+        readAt = clock.now() + timeouts.silenceMillis();
+      }
       lastCommitted = logState.lastCommitted();
       leaderProbeSeenAt = NEVER;
     }

@@ -52,6 +52,15 @@ public interface Log {
   }
 
   /**
+   * The offset after the last record that {@link #readFrom} would give. A log that is in memory
+   * anyway need not override it.
+   */
+  default long end(int stream) {
+    List<Entry> all = readFrom(stream, 0);
+    return all.isEmpty() ? 0 : all.getLast().offset() + 1;
+  }
+
+  /**
    * Makes later reads of that stream hold all that anybody had been acknowledged before this call,
    * or fail. Without it they may end early, as when a deposed broker answers. A log that has only
    * one copy need do nothing.

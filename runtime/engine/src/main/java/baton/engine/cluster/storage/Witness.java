@@ -3,6 +3,7 @@ package baton.engine.cluster.storage;
 import baton.engine.cluster.control.AcknowledgedState;
 import baton.engine.cluster.control.Acknowledgment;
 import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlReader;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
+import java.util.function.Supplier;
 
 /**
  * Checks the log against a worker's disk. The disk is only a cache while the log is whole. If the
@@ -63,6 +65,18 @@ public final class Witness {
     }
   }
 
+  /** A comparison that needed more than the outline, as when the last note is only in spools. */
+  private record CloserLook(
+      long generation,
+      long lastCommitted,
+      Optional<HeldState> held,
+      Optional<Acknowledgment> note) {
+    static CloserLook at(
+        ControlLogState logState, Optional<HeldState> held, Optional<Acknowledgment> note) {
+      return new CloserLook(logState.generation(), logState.lastCommitted(), held, note);
+    }
+  }
+
   private final Log log;
   private final Disk disk;
   private final AcknowledgmentNotes notes;
@@ -82,6 +96,9 @@ public final class Witness {
 
   /** Whether the last look at the objections found one. */
   private volatile boolean isObjectedTo;
+
+  /** Null until one has passed. It is not repeated until something more is committed. */
+  private volatile CloserLook lastPassed;
 
   Witness(Log log, Disk disk) {
     this.log = log;
@@ -112,24 +129,32 @@ public final class Witness {
   }
 
   /**
-   * Reads the control log. Throws {@link FatalException} if that lacks what the disk holds or what
-   * this worker saw it lose, and else {@link LogUnavailable} until it holds a cluster.
+   * Reads the control log's outline. Throws {@link FatalException} if the log lacks what the disk
+   * holds or what this worker saw it lose, and else {@link LogUnavailable} until it holds a
+   * cluster. Only a worker that is about to object reads the whole stream.
    */
-  public ControlLogState readLog(String worker) {
+  public ControlLogState readLog(ControlReader reader, String worker) {
     Optional<HeldState> held = held(disk); // First, since the disk goes on following the log.
     Optional<DeployStamp> known = lastDeploy();
     Optional<Acknowledgment> acknowledged = notes.latest();
-    ControlLogState logState = readUnlessLossWasSeen(worker);
-    if (objection(held, known, acknowledged, logState).isEmpty()) {
-      return accepted(logState, worker);
+    Supplier<ControlLogState> outlines =
+        () -> unlessLossWasSeen(reader.outline(Optional.empty()), worker);
+    ControlLogState outline = outlines.get();
+    if (objection(held, known, acknowledged, outline).isEmpty()
+        || CloserLook.at(outline, held, acknowledged).equals(lastPassed)) {
+      return accepted(outline, worker);
     }
     log.confirmEnd(Streams.CONTROL); // That read may only have been stale.
-    AcknowledgedState state = AcknowledgedState.after(readUnlessLossWasSeen(worker), log);
-    Optional<Objection> objection = objection(held, known, acknowledged, state.whole());
-    if (objection.isEmpty()) {
-      return accepted(state.copied(), worker);
+    AcknowledgedState state = AcknowledgedState.after(outlines.get(), log, outlines);
+    if (objection(held, known, acknowledged, state.whole()).isPresent()) {
+      state = AcknowledgedState.after(unlessLossWasSeen(ControlLogState.read(log), worker), log);
+      Optional<Objection> objection = objection(held, known, acknowledged, state.whole());
+      if (objection.isPresent()) {
+        throw raise(objection.get(), state.whole(), worker);
+      }
     }
-    throw raise(objection.get(), state.whole(), worker);
+    lastPassed = CloserLook.at(state.copied(), held, acknowledged);
+    return accepted(state.copied(), worker);
   }
 
   /** Notes the objection, tells the others even if that fails, and returns what to stop with. */
@@ -151,8 +176,7 @@ public final class Witness {
     return objection.toException();
   }
 
-  private ControlLogState readUnlessLossWasSeen(String worker) {
-    ControlLogState logState = ControlLogState.read(log);
+  private ControlLogState unlessLossWasSeen(ControlLogState logState, String worker) {
     Optional<LostRecords> lost =
         logState.snapshot().flatMap(latest -> seenLoss.standingIn(latest.clusterId(), worker));
     if (lost.isPresent()) {

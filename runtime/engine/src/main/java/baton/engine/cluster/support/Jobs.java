@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -23,7 +24,7 @@ public final class Jobs {
   private final Platform platform;
   private final List<Retry<?>> failing = new ArrayList<>();
   private long nextNoticeAt;
-  private boolean closed;
+  private volatile boolean closed;
 
   public Jobs(WorkerClock clock, Telemetry telemetry, Platform platform) {
     this.clock = clock;
@@ -50,7 +51,15 @@ public final class Jobs {
 
   /** Runs the work until the log lets it succeed. It is told how often it has failed. */
   public <T> void insist(IntFunction<T> work, Consumer<T> done) {
-    new Retry<>(work, done, clock.now()).start();
+    insist(work, () -> 0, done);
+  }
+
+  /**
+   * Likewise, for long work. It is not in trouble while that number, which any thread may raise,
+   * rises.
+   */
+  public <T> void insist(IntFunction<T> work, LongSupplier progress, Consumer<T> done) {
+    new Retry<>(work, progress, done).start();
   }
 
   public void after(long nanos, Runnable event) {
@@ -59,19 +68,29 @@ public final class Jobs {
 
   public void tick() {
     for (int i = 0; i < failing.size(); i++) {
+      failing.get(i).noteProgress();
       if (failing.get(i).dueAt <= clock.now()) {
         failing.get(i).start();
       }
     }
   }
 
-  /** For how long the oldest work that has failed at least once has been trying. */
+  /** The longest that any work which has failed at least once has been trying without progress. */
   public long troubleMillis() {
-    return failing.isEmpty() ? 0 : clock.now() - failing.getFirst().startedAt;
+    long millis = 0;
+    for (Retry<?> retry : failing) {
+      millis = Math.max(millis, clock.now() - retry.advancedAt);
+    }
+    return millis;
   }
 
   public void close() {
     closed = true;
+  }
+
+  /** A long job may ask, and stop early. */
+  public boolean isClosed() {
+    return closed;
   }
 
   private Runnable unlessClosed(Runnable event) {
@@ -92,14 +111,25 @@ public final class Jobs {
   private final class Retry<T> {
     final IntFunction<T> work;
     final Consumer<T> done;
-    final long startedAt;
+    final LongSupplier progress;
+    long lastProgress;
+    long advancedAt = clock.now();
     int failures;
     long dueAt;
 
-    Retry(IntFunction<T> work, Consumer<T> done, long startedAt) {
+    Retry(IntFunction<T> work, LongSupplier progress, Consumer<T> done) {
       this.work = work;
       this.done = done;
-      this.startedAt = startedAt;
+      this.progress = progress;
+      lastProgress = progress.getAsLong();
+    }
+
+    void noteProgress() {
+      long latest = progress.getAsLong();
+      if (latest != lastProgress) {
+        lastProgress = latest;
+        advancedAt = clock.now();
+      }
     }
 
     void start() {
@@ -114,6 +144,7 @@ public final class Jobs {
     }
 
     void failed() {
+      noteProgress();
       if (failures++ == 0) {
         failing.add(this);
       }
