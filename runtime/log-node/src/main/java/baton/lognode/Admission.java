@@ -298,7 +298,8 @@ final class Admission {
       boolean isWhole = !inDoubt && !isReplacement && behind.isEmpty();
       // Workers tell from a spool's leader epoch whether its node has restarted, and so may be on
       // an old disk. Kafka begins a new one when it fences the last run's broker.
-      boolean mayGoOn = isWhole && !folder.hasSpools() && LeaderElector.spools(image).isEmpty();
+      boolean mayGoOn =
+          isWhole && folder.spools().isEmpty() && LeaderElector.spools(image).isEmpty();
       return !hasTheOnlyCutRecords(behind) && (mayGoOn || isBarred(image));
     }
     // Only Kafka can tell whether a voucher's copy of a stream is complete. If it is, the voucher

@@ -13,6 +13,9 @@ import baton.lognode.folder.LogStartOffsets;
 import baton.lognode.folder.MetadataFileChecks;
 import baton.lognode.folder.Scrubber;
 import baton.lognode.folder.SoleVoter;
+import baton.lognode.folder.SpoolDoubts;
+import baton.lognode.folder.SpoolFolder;
+import baton.lognode.folder.SpoolRepair;
 import baton.lognode.folder.VoterAddresses;
 import baton.server.files.FolderLock;
 import baton.server.kafka.status.AddressChange;
@@ -78,6 +81,7 @@ public final class LogNode {
   private final RaftFilter filter;
   private final Pledges pledges;
   private final Admission admission;
+  private final OwnSpools spools;
   private final SpoolCopier spoolCopier;
   private final DiskProbe disk = new DiskProbe();
   private final SelfFencer fencer = new SelfFencer(disk, this::healthOfPeers);
@@ -98,7 +102,8 @@ public final class LogNode {
     controllerLog = new ControllerLogReader(folder);
     filter = new RaftFilter(peers::controller);
     pledges = new Pledges(peers, filter, () -> started.flatMap(RunningKafka::position));
-    spoolCopier = new SpoolCopier(peers, folder);
+    spools = new OwnSpools(settings, folder);
+    spoolCopier = new SpoolCopier(peers, folder, spools);
     admission = new Admission(settings, folder, peers, pledges);
   }
 
@@ -135,6 +140,7 @@ public final class LogNode {
       voteAloneIfTheMajorityIsLost();
     } else {
       admission.awaitVote();
+      new SpoolDoubts(folder).noteStart(admission.mark());
       times.ended("waiting for peers");
     }
     long admittedNanos = System.nanoTime();
@@ -173,9 +179,11 @@ public final class LogNode {
           controllerLog.keepElections();
         });
     admission.awaitHarmlessBroker(kafka);
+    spools.openBeforeTheBroker(kafka.image(), trustDisk);
     spoolCopier.copyBeforeTheBroker(kafka, admission.heardPeers(), admittedNanos);
     Watches.vital("log-start-offsets", () -> trims.keepCopying(kafka::replicasByName));
     kafka.startBroker(folder.salvage());
+    Watches.repeated("spool-notes", POLL_MILLIS, () -> spools.follow(kafka));
     Watches.repeated(
         "spool-copier", SpoolCopier.POLL_MILLIS, () -> spoolCopier.copyFromThoseThatAreBack(kafka));
     Watches.vital(
@@ -292,6 +300,9 @@ public final class LogNode {
     if (new IdentityCopy(folder, settings.self()).restore()) {
       LOG.error("{} was missing or damaged; it is now as it was written", folder.identityFile());
     }
+    for (SpoolFolder spool : folder.spools()) {
+      new SpoolRepair(spool).run();
+    }
     for (Path file : new MetadataFileChecks(folder).mendTopicIds()) {
       LOG.error("{} was missing or damaged; it now names the right topic", file);
     }
@@ -364,6 +375,7 @@ public final class LogNode {
       }
     }
     folder.salvage().giveUp(damaged.get());
+    giveUpIfDamaged(); // A replica that has stayed may have such a file too.
   }
 
   /**

@@ -8,6 +8,7 @@ import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
 import baton.server.output.ProcessOutput;
+import java.io.IOException;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +20,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import kafka.cluster.Partition;
 import kafka.server.BrokerServer;
@@ -43,14 +47,11 @@ import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.raft.LeaderAndEpoch;
 import org.apache.kafka.raft.RaftClient;
 import org.apache.kafka.server.BrokerLifecycleManager;
-import org.apache.kafka.server.common.RequestLocal;
-import org.apache.kafka.server.common.TransactionVersion;
-import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogManager;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
-import org.apache.kafka.storage.internals.log.VerificationGuard;
 import scala.Option;
+import scala.jdk.javaapi.OptionConverters;
 
 /**
  * The Kafka broker and controller in this process. It also does what Kafka has no public API for,
@@ -64,6 +65,7 @@ final class RunningKafka {
   private final BrokerServer broker;
   private final ControllerServer controller;
   private final Field readyToUnfence;
+  private final Field leadershipLock;
   private final ClientConnections clients = new ClientConnections();
   private final int self;
   private long metadataOffset = Long.MIN_VALUE;
@@ -77,6 +79,7 @@ final class RunningKafka {
   RunningKafka(KafkaConfig config, Runnable beforeStop) throws ReflectiveOperationException {
     self = config.nodeId();
     readyToUnfence = opened(BrokerLifecycleManager.class, "readyToUnfence");
+    leadershipLock = opened(Partition.class, "leaderIsrUpdateLock");
     server = new KafkaRaftServer(config, MonotonicTime.INSTANCE);
     broker = (BrokerServer) part("broker");
     controller = (ControllerServer) part("controller");
@@ -149,17 +152,39 @@ final class RunningKafka {
     return logs == null ? Set.of() : logs.allLogs();
   }
 
-  /** Returns once the records are durable. Throws unless this broker leads the spool. */
-  void append(TopicPartition spool, SimpleRecord[] records) {
-    Partition partition = broker.replicaManager().getPartitionOrException(spool);
-    var _ =
-        partition.appendRecordsToLeader(
-            MemoryRecords.withRecords(Compression.NONE, records),
-            AppendOrigin.CLIENT,
-            /* requiredAcks= */ 1,
-            RequestLocal.noCaching(),
-            VerificationGuard.SENTINEL,
-            TransactionVersion.TV_UNKNOWN);
+  /** Empty until the broker has opened that spool. */
+  Optional<Partition> spool(TopicPartition name) {
+    return Optional.ofNullable(broker.replicaManager())
+        .flatMap(replicas -> OptionConverters.toJava(replicas.onlinePartition(name)))
+        .filter(partition -> partition.log().isDefined() && partition.getLeaderEpoch() >= 0);
+  }
+
+  /**
+   * Returns once the records are durable and can be read, even while this broker is fenced.
+   *
+   * @param records is given the leader epoch, which lasts until they are appended
+   */
+  void append(Partition spool, IntFunction<SimpleRecord[]> records) throws IOException {
+    Lock epochLock = epochLockOf(spool);
+    epochLock.lock();
+    try {
+      UnifiedLog log = spool.localLogOrException();
+      int epoch = spool.getLeaderEpoch();
+      var _ =
+          log.appendAsLeader(
+              MemoryRecords.withRecords(Compression.NONE, records.apply(epoch)), epoch);
+      var _ = log.maybeIncrementHighWatermark(log.logEndOffsetMetadata());
+    } finally {
+      epochLock.unlock();
+    }
+  }
+
+  private Lock epochLockOf(Partition partition) {
+    try {
+      return ((ReadWriteLock) leadershipLock.get(partition)).readLock();
+    } catch (IllegalAccessException impossible) {
+      throw new IllegalStateException(impossible);
+    }
   }
 
   /** Without the spools. */

@@ -1,10 +1,14 @@
 package baton.lognode;
 
 import baton.engine.cluster.port.Spool;
+import baton.engine.cluster.port.SpoolNote;
+import baton.engine.cluster.port.SpoolNote.Extent;
+import baton.engine.cluster.port.SpoolNote.Loss;
 import baton.lognode.folder.KafkaFolder;
 import baton.lognode.folder.SpoolFolder;
-import baton.server.kafka.SpoolTopic;
+import baton.server.kafka.NoteRecord;
 import baton.server.kafka.status.SpoolRequest;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -15,17 +19,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.image.MetadataImage;
-import org.apache.kafka.image.TopicImage;
-import org.apache.kafka.metadata.Replicas;
+import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * disks can be replaced one after another.
  *
  * <p>The broker starts only once that is done for every peer that is up. The spool of one that is
- * down is copied when it comes back.
+ * down is copied when it comes back. Each page begins with a note of what the peer itself may have
+ * lost, since a copy makes up for nothing if both have lost the same commits.
  */
 final class SpoolCopier {
   static final int POLL_MILLIS = 100;
@@ -44,12 +45,9 @@ final class SpoolCopier {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final int POLLS_BETWEEN_REMINDERS = 100;
 
-  /** One of this node's spools, and all nodes that have one of that log. */
-  private record Own(TopicPartition partition, Uuid topicId, Set<Integer> nodes) {}
-
-  private interface Pages {
-    byte[] from(long offset) throws IOException;
-  }
+  /** The note of a node that has yet to judge its spool, or has none of that log. */
+  private static final NoteRecord UNDECIDED =
+      new NoteRecord(new SpoolNote(-1, 0, 0, new Loss(Extent.ANY_RECORD, 0, Set.of())), false);
 
   private interface Sink {
     void append(SimpleRecord[] records) throws IOException;
@@ -57,13 +55,13 @@ final class SpoolCopier {
 
   private final Peers peers;
   private final KafkaFolder folder;
+  private final OwnSpools spools;
+  private final Set<Integer> peersWarnedOf = new HashSet<>();
 
-  /** The peers whose spools are still to be copied. */
-  private final Set<Integer> owed = ConcurrentHashMap.newKeySet();
-
-  SpoolCopier(Peers peers, KafkaFolder folder) {
+  SpoolCopier(Peers peers, KafkaFolder folder, OwnSpools spools) {
     this.peers = peers;
     this.folder = folder;
+    this.spools = spools;
   }
 
   /**
@@ -74,112 +72,174 @@ final class SpoolCopier {
    */
   void copyBeforeTheBroker(RunningKafka kafka, List<Integer> heard, long admittedNanos)
       throws IOException, InterruptedException {
-    owed.addAll(peers.settings().others());
-    if (ownSpools(kafka.image()).isEmpty()) {
-      return; // Only a trusted disk can miss a spool here, and it then copies late.
+    if (spools.all().isEmpty()) {
+      return;
     }
     // After this, an answer of the last process helps to commit nothing that a peer gets later.
     TimeUnit.NANOSECONDS.sleep(
         admittedNanos + TimeUnit.MILLISECONDS.toNanos(Spool.COMMIT_MILLIS) - System.nanoTime());
     for (int polls = 1; polls == 1 || isBehind(kafka); polls++) {
-      for (int peer : List.copyOf(owed)) {
-        if (heard.contains(peer) || LeaderElector.activeBrokers(kafka.image()).contains(peer)) {
-          copyFrom(peer, kafka, this::copyToFiles);
+      for (OwnSpool spool : spools.all()) {
+        for (int peer : spool.place.peers()) {
+          if (heard.contains(peer) || LeaderElector.activeBrokers(kafka.image()).contains(peer)) {
+            copyToFiles(spool, peer);
+          }
         }
       }
       if (polls % POLLS_BETWEEN_REMINDERS == 0) {
-        LOG.warn("Waiting for the spools of log nodes {}, which may hold the last commits", owed);
+        LOG.warn(
+            "Waiting for the spools of log nodes {}, which may hold the last commits",
+            awaitedPeers());
       }
       Thread.sleep(isBehind(kafka) ? POLL_MILLIS : 0);
     }
   }
 
+  private void copyToFiles(OwnSpool spool, int peer) throws IOException {
+    try (var files = spool.files.openForAppends(spool.place.topicId().toString())) {
+      if (copyIfDue(spool, peer, files::append)) {
+        spool.writeNote(files);
+      }
+    }
+  }
+
   /** Call it often while the broker runs. A leader takes such an append for a seal. */
   void copyFromThoseThatAreBack(RunningKafka kafka) throws IOException {
-    for (int peer : List.copyOf(owed)) {
-      copyFrom(
-          peer,
-          kafka,
-          (spool, pages) ->
-              copy(spool, pages, records -> kafka.append(spool.partition(), records)));
+    for (OwnSpool spool : spools.all()) {
+      if (kafka.spool(spool.place.partition()).orElse(null) instanceof Partition replica) {
+        for (int peer : spool.place.peers()) {
+          if (copyIfDue(spool, peer, records -> kafka.append(replica, _ -> records))) {
+            spool.writeNote(kafka, replica);
+          }
+        }
+      }
     }
   }
 
   /** Whether a peer counts as up, whose spool has not been copied. */
   boolean isBehind(RunningKafka kafka) {
-    return !Collections.disjoint(owed, LeaderElector.activeBrokers(kafka.image()));
+    return !Collections.disjoint(awaitedPeers(), LeaderElector.activeBrokers(kafka.image()));
+  }
+
+  private Set<Integer> awaitedPeers() {
+    Set<Integer> awaited = new HashSet<>();
+    for (OwnSpool spool : spools.all()) {
+      awaited.addAll(spool.uncopiedPeers);
+      spool.undecidedPeers.stream().filter(spool::lacksCommitsWith).forEach(awaited::add);
+    }
+    return awaited;
   }
 
   /** Without what the running broker has trimmed, which the files tell only seconds later. */
   byte[] answer(SpoolRequest request, Optional<RunningKafka> kafka) throws IOException {
-    if (!(SpoolFolder.find(folder, request.topic()).orElse(null) instanceof SpoolFolder spool)) {
-      return new byte[0];
+    // The note comes first, so that it claims no record which the page lacks.
+    NoteRecord note = spools.ofTopic(request.topic()).map(OwnSpool::forPeers).orElse(UNDECIDED);
+    ByteArrayOutputStream page = new ByteArrayOutputStream();
+    page.write(
+        Utils.toArray(MemoryRecords.withRecords(Compression.NONE, note.toRecord()).buffer()));
+    if (SpoolFolder.find(folder, request.topic()).orElse(null) instanceof SpoolFolder spool) {
+      long trimmedOffset =
+          kafka
+              .map(running -> running.replicasByName().get(spool.name()))
+              .map(replica -> replica.trimmedOffset())
+              .orElse(0L);
+      page.write(spool.pageFrom(Math.max(request.offset(), trimmedOffset)));
     }
-    long trimmedOffset =
-        kafka
-            .map(running -> running.replicasByName().get(spool.name()))
-            .map(replica -> replica.trimmedOffset())
-            .orElse(0L);
-    return spool.pageFrom(Math.max(request.offset(), trimmedOffset));
+    return page.toByteArray();
   }
 
-  private interface Copy {
-    void run(Own spool, Pages pages) throws IOException;
-  }
-
-  private void copyFrom(int peer, RunningKafka kafka, Copy copy) throws IOException {
-    Donors donors = new Donors(peers, folder);
-    List<Own> shared = ownSpools(kafka.image());
-    shared.removeIf(spool -> !spool.nodes().contains(peer));
-    if (!shared.isEmpty() && peers.ask(peer, Peers.PATIENT_MILLIS).isEmpty()) {
-      return;
+  /**
+   * Returns whether that has lessened the spool's loss.
+   *
+   * @param sink makes the records durable
+   */
+  private boolean copyIfDue(OwnSpool spool, int peer, Sink sink) throws IOException {
+    boolean isUncopied = spool.uncopiedPeers.contains(peer);
+    if ((!isUncopied && !spool.hasLoss()) || peers.ask(peer, Peers.PATIENT_MILLIS).isEmpty()) {
+      return false;
     }
+    String topic = spool.place.partition().topic();
+    SpoolPages pages =
+        offset -> new Donors(peers, folder).ask(peer, new SpoolRequest(topic, offset));
     try {
-      for (Own spool : shared) {
-        String topic = spool.partition().topic();
-        copy.run(spool, offset -> donors.ask(peer, new SpoolRequest(topic, offset)));
+      if (!isUncopied && !wouldGain(spool, peer, read(peer, pages, Long.MAX_VALUE, _ -> {}))) {
+        return false;
       }
-      owed.remove(peer);
+      NoteRecord note = copy(spool, peer, pages, sink);
+      boolean hasGained = wouldGain(spool, peer, note) && spool.copied(note);
+      spool.uncopiedPeers.remove(peer);
+      spool.undecidedPeers.removeIf(each -> each == peer && hasGained);
+      return hasGained;
     } catch (Donors.Unreachable failure) {
       LOG.debug("Will ask again: {}", failure.getMessage());
+      return false;
     }
   }
 
-  private void copyToFiles(Own spool, Pages pages) throws IOException {
-    try (var files = folderOf(spool).openForAppends(spool.topicId().toString())) {
-      copy(spool, pages, files::append);
+  private boolean wouldGain(OwnSpool spool, int peer, NoteRecord note) {
+    if (note.note().node() != peer) {
+      spool.undecidedPeers.add(peer);
+      return false;
+    } else if (spool.gainsBy(note)) {
+      return true;
     }
+    spool.undecidedPeers.remove(peer);
+    if (spool.lacksCommitsWith(peer) && peersWarnedOf.add(peer)) {
+      LOG.warn(
+          "This node's spool and that of log node {} may both have lost the last commits. If the"
+              + " workers say so too, none leads. Bring back one of those disks, or to go on"
+              + " without them, restart this node after `baton trust-disk`.",
+          peer);
+    }
+    return false;
   }
 
   /** Offsets differ from spool to spool, so a record is known by its contents. */
-  private void copy(Own spool, Pages pages, Sink sink) throws IOException {
+  private static NoteRecord copy(OwnSpool spool, int peer, SpoolPages pages, Sink sink)
+      throws IOException {
     Set<ByteBuffer> held = new HashSet<>();
-    visit(folderOf(spool)::pageFrom, held, _ -> {});
-    visit(pages, held, sink);
+    SpoolPages own = spool.files::pageFrom;
+    own.visitFrom(0, page -> addNew(page, held));
+    return read(
+        peer,
+        pages,
+        0,
+        page -> {
+          SimpleRecord[] fresh = addNew(page, held);
+          if (fresh.length > 0) {
+            sink.append(fresh);
+          }
+        });
   }
 
-  /** Adds the records' hashes to the set, and gives the sink those records that were not in it. */
-  private static void visit(Pages pages, Set<ByteBuffer> held, Sink sink) throws IOException {
-    long offset = 0;
-    byte[] page;
-    do {
-      page = pages.from(offset);
-      List<SimpleRecord> fresh = new ArrayList<>();
-      for (RecordBatch batch : MemoryRecords.readableRecords(ByteBuffer.wrap(page)).batches()) {
-        if (!batch.isValid()) {
-          throw new Donors.Unreachable("A spool's records were damaged on their way", null);
-        }
-        for (Record record : batch) {
-          if (record.hasValue() && held.add(hashOf(record.value()))) {
-            fresh.add(new SimpleRecord(record));
-          }
-        }
-        offset = batch.nextOffset();
+  /**
+   * Returns the note that began the pages. A node of 0.4.0 gives none, and knows of no loss. If
+   * they differ, the peer has changed meanwhile, and none holds for all pages.
+   */
+  private static NoteRecord read(
+      int peer, SpoolPages pages, long offset, SpoolPages.Visitor visitor) throws IOException {
+    List<NoteRecord> notes = new ArrayList<>();
+    pages.visitFrom(
+        offset,
+        page -> {
+          notes.add(
+              page.isEmpty() || !page.getFirst().hasKey()
+                  ? new NoteRecord(new SpoolNote(peer, 0, 0, Loss.NONE), false)
+                  : NoteRecord.from(page.getFirst()));
+          visitor.visit(page);
+        });
+    return Set.copyOf(notes).size() == 1 ? notes.getFirst() : UNDECIDED;
+  }
+
+  /** Adds the records' hashes to the set, and returns those that were not in it. Notes stay out. */
+  private static SimpleRecord[] addNew(List<Record> page, Set<ByteBuffer> held) {
+    List<SimpleRecord> fresh = new ArrayList<>();
+    for (Record record : page) {
+      if (!record.hasKey() && record.hasValue() && held.add(hashOf(record.value()))) {
+        fresh.add(new SimpleRecord(record));
       }
-      if (!fresh.isEmpty()) {
-        sink.append(fresh.toArray(SimpleRecord[]::new));
-      }
-    } while (page.length >= SpoolRequest.PAGE_BYTES);
+    }
+    return fresh.toArray(SimpleRecord[]::new);
   }
 
   private static ByteBuffer hashOf(ByteBuffer value) {
@@ -190,29 +250,5 @@ final class SpoolCopier {
     } catch (NoSuchAlgorithmException impossible) {
       throw new IllegalStateException(impossible);
     }
-  }
-
-  private SpoolFolder folderOf(Own spool) {
-    return new SpoolFolder(folder, folder.resolve(spool.partition().toString()));
-  }
-
-  private List<Own> ownSpools(MetadataImage image) {
-    int self = peers.settings().self();
-    List<Own> all = new ArrayList<>();
-    for (TopicImage topic : image.topics().topicsById().values()) {
-      if (SpoolTopic.isNamed(topic.name())) {
-        Set<Integer> nodes = new HashSet<>();
-        topic.partitions().values().forEach(each -> nodes.addAll(Replicas.toList(each.replicas)));
-        topic
-            .partitions()
-            .forEach(
-                (number, each) -> {
-                  if (Replicas.contains(each.replicas, self)) {
-                    all.add(new Own(new TopicPartition(topic.name(), number), topic.id(), nodes));
-                  }
-                });
-      }
-    }
-    return all;
   }
 }

@@ -15,6 +15,7 @@
  * does not overwrite old copies that have run since. {@code Scrubber} checks the node's own files,
  * and {@code Mender} fills a gap from a peer, so that the records behind damage are kept. Kafka
  * does not replicate a spool, so {@code SpoolCopier} adds the peers' records to it at each start.
+ * {@code OwnSpool} notes in it what it may have lost, so that a leader does not go on without that.
  *
  * <p>A node that has pledged has its controller ignore the missing one ({@code RaftFilter}), and
  * its peer can then <em>vouch</em> for it. In the first minute of a silence it only notes, in the

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
+import baton.engine.cluster.port.SpoolNote;
 import baton.engine.cluster.port.Streams;
+import baton.lognode.folder.DiskTrust;
 import baton.lognode.folder.KafkaFolder;
 import baton.lognode.folder.Segment;
 import baton.server.kafka.KafkaLog;
@@ -18,9 +20,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
@@ -38,7 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 class SpoolsOnKafkaTest {
   /** What a new connection shows. */
-  private record Seen(long epoch, List<String> records) {}
+  private record Seen(long epoch, List<String> records, Optional<SpoolNote> note) {}
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
@@ -109,6 +113,9 @@ class SpoolsOnKafkaTest {
     }
 
     assertThatThrownBy(() -> before.trim(0)).isInstanceOf(LogUnavailable.class);
+    while (read(1).note().filter(note -> note.hasRunSince(epoch)).isEmpty()) {
+      Thread.sleep(100);
+    }
   }
 
   /** Kafka lists only the brokers that it has not fenced. */
@@ -146,6 +153,7 @@ class SpoolsOnKafkaTest {
       nodes.awaitInSync(0, 1, 2);
 
       assertThat(read(node).records()).containsOnlyOnce("committed");
+      assertThat(mayShareALoss(node, (node + 2) % 3)).isFalse();
     }
     assertThat(nodes.output()).doesNotContain("is damaged");
   }
@@ -207,6 +215,82 @@ class SpoolsOnKafkaTest {
   }
 
   @Test
+  void twoSpoolsThatHaveLostRecordsSaySoUntilTheOperatorAcceptsThat() throws Exception {
+    append(0, "committed").close();
+    append(1, "committed").close();
+    append(1, "later").close();
+    long epoch = read(1).epoch();
+    nodes.awaitReady(0, 1, 2);
+
+    nodes.kill(0, 1, 2);
+    nodes.wipeDisk(0);
+    spoil(1, "committed");
+    nodes.startAll();
+    nodes.awaitReady(0, 1, 2);
+
+    assertThat(mayShareALoss(0, 1)).isTrue();
+    assertThat(read(1).note().orElseThrow().loss().affects(epoch)).isTrue();
+
+    nodes.kill(1);
+    nodes.start(1);
+    nodes.awaitReady(0, 1, 2);
+
+    assertThat(mayShareALoss(0, 1)).isTrue();
+
+    nodes.kill(2);
+    new DiskTrust(folder.resolve("log-2")).give(Instant.now());
+    nodes.start(2);
+    while (mayShareALoss(0, 1)) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
+  void soDoesOneOnAnOldDiskBesideADamagedOne() throws Exception {
+    nodes.awaitReady(0, 1, 2);
+    nodes.copyDisk(0);
+    KafkaFolder disk = new KafkaFolder(folder.resolve("log-0"));
+    for (long copied = disk.position().endOffset(); disk.position().endOffset() < copied + 40; ) {
+      Thread.sleep(200);
+    }
+    append(0, "committed").close();
+    append(1, "committed").close();
+
+    nodes.kill(0, 1, 2);
+    nodes.restoreDisk(0);
+    spoil(1, "committed");
+    nodes.startAll();
+    nodes.awaitReady(0, 1, 2);
+
+    assertThat(mayShareALoss(0, 1)).isTrue();
+  }
+
+  @Test
+  void aSpoolsTopicFileCostsNoRecord() throws Exception {
+    append(1, "kept").close();
+    nodes.awaitReady(0, 1, 2);
+
+    nodes.kill(1);
+    Files.writeString(segmentsOf(1).getFirst().file().resolveSibling("partition.metadata"), "bad");
+    nodes.start(1);
+    nodes.awaitReady(1);
+
+    assertThat(read(1).records()).containsOnly("kept");
+    assertThat(nodes.output()).doesNotContain("afresh");
+  }
+
+  private boolean mayShareALoss(int one, int other) throws InterruptedException {
+    return read(one).note().orElse(null) instanceof SpoolNote ones
+        && read(other).note().filter(ones::mayShareALossWith).isPresent();
+  }
+
+  private void spoil(int node, String record) throws IOException {
+    Path file = segmentsOf(node).getFirst().file();
+    String spoilt = "#".repeat(record.length());
+    Files.writeString(file, Files.readString(file, ISO_8859_1).replace(record, spoilt), ISO_8859_1);
+  }
+
+  @Test
   void aNodeGoesOnWithASpoolThatIsDamagedOrLost() throws Exception {
     for (String record : List.of("first", "damaged", "last")) {
       append(2, record).close();
@@ -214,13 +298,12 @@ class SpoolsOnKafkaTest {
     nodes.awaitReady(0, 1, 2);
 
     nodes.kill(2);
-    Path file = segmentsOf(2).getFirst().file();
-    Files.writeString(
-        file, Files.readString(file, ISO_8859_1).replace("damaged", "DAMAGED"), ISO_8859_1);
+    spoil(2, "damaged");
     nodes.start(2);
     nodes.awaitReady(2);
 
-    assertThat(read(2).records()).containsOnly("first");
+    assertThat(read(2).records()).containsOnly("first", "last");
+    assertThat(read(2).note().orElseThrow().loss()).isEqualTo(SpoolNote.Loss.NONE);
 
     nodes.kill(2);
     nodes.wipeDisk(2);
@@ -304,8 +387,10 @@ class SpoolsOnKafkaTest {
         () -> {
           try (Spool spool = log.spool(node)) {
             List<String> records = new ArrayList<>();
-            spool.visitFrom(0, each -> records.add(new String(each, ISO_8859_1)));
-            return new Seen(spool.epoch(), records);
+            List<SpoolNote> notes = new ArrayList<>();
+            spool.visitFrom(
+                0, each -> records.add(new String(each.bytes(), ISO_8859_1)), notes::add);
+            return new Seen(spool.epoch(), records, notes.stream().reduce((_, later) -> later));
           }
         });
   }

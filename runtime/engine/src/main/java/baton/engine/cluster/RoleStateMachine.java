@@ -6,6 +6,7 @@ import baton.engine.cluster.code.SwitchApproval;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.SpoolHandover;
 import baton.engine.cluster.control.SpoolTail;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.membership.FailoverHandler;
@@ -45,6 +46,9 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
   /** What the last generation's scheduler has learnt, until the next has it. */
   private Scheduler.Legacy legacy = Scheduler.Legacy.NONE;
 
+  /** What this worker has left as a leader, until it enters a later generation. */
+  private Optional<SpoolHandover> handover = Optional.empty();
+
   /** For each deploy that this worker has been asked for in this generation, by its code's hash. */
   private final Map<String, SwitchApproval> approvals = new HashMap<>();
 
@@ -82,6 +86,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
   }
 
   void tick() {
+    handover.ifPresent(SpoolHandover::tick);
     if (generation != null) {
       generation.tick();
     } else if (joiner != null
@@ -139,7 +144,6 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       membership.admitted();
     }
     Map<String, SwitchApproval> askedFor = Map.copyOf(approvals);
-    Generation last = generation;
     endRole();
     membership.use(wonClaim.logState().generation());
     services
@@ -158,7 +162,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
             services.peerSender(),
             services.localStore(),
             wonClaim,
-            last == null ? SpoolTail.NONE : last.spoolTail(),
+            handover.map(SpoolHandover::tail).orElse(SpoolTail.NONE),
             askedFor,
             this::founded);
   }
@@ -241,6 +245,8 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
         .entered(roster)
         .ifPresent(
             event -> services.telemetry().notice(event, "in generation " + roster.generation()));
+    handover.ifPresent(SpoolHandover::close);
+    handover = Optional.empty();
     services.settings().adopt(agreedSettings);
     generation = new Generation(services, roster, snapshot, this);
     generation.scheduler().inherit(legacy);
@@ -325,6 +331,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       membership.ledInVain();
     }
     retire();
+    handover.ifPresent(SpoolHandover::start);
     membership.exited();
     services.telemetry().pause().forget();
     seek();
@@ -363,6 +370,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     if (generation != null) {
       legacy = generation.scheduler().legacy();
       generation.close();
+      keep(generation.spoolTail());
       services.admission().generationEnded();
       ended.accept(generation);
     }
@@ -370,6 +378,15 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     leaderElect = null;
     generation = null;
     approvals.clear();
+  }
+
+  private void keep(SpoolTail tail) {
+    if (!tail.equals(SpoolTail.NONE)) {
+      handover =
+          Optional.of(
+              new SpoolHandover(
+                  services.telemetry(), services.newJobs().get(), services.ports().log(), tail));
+    }
   }
 
   private void asOutsider(Consumer<Joiner> action) {

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metadata.NoOpRecord;
@@ -60,19 +61,50 @@ public final class InSyncHistory {
    * @param graceTicks for so many a dead node may stay in sync
    */
   public static InSyncHistory read(KafkaFolder folder, int graceTicks) throws IOException {
+    return read(folder, graceTicks, 0, Long.MAX_VALUE);
+  }
+
+  /**
+   * Whether that node's disk lacks more of the ticks during which it was in sync than its death
+   * explains. The node's own controller must have caught up.
+   *
+   * @param diskOffset where the controller's log ended on that disk
+   * @param startOffset where the others' ended when the node started
+   */
+  static boolean hasGoneBack(
+      KafkaFolder folder, int graceTicks, int node, long diskOffset, long startOffset)
+      throws IOException {
+    return startOffset - diskOffset > graceTicks
+        && read(folder, graceTicks, diskOffset, startOffset).streams.values().stream()
+            .flatMap(stream -> Stream.ofNullable(stream.memberships.get(node)))
+            .map(membership -> membership.lastTicks)
+            .anyMatch(
+                ticks ->
+                    ticks.size() > graceTicks
+                        && ticks.getFirst().position().endOffset() > diskOffset);
+  }
+
+  /** It begins at the last snapshot before {@code fromOffset}, or else at the first. */
+  private static InSyncHistory read(
+      KafkaFolder folder, int graceTicks, long fromOffset, long endOffset) throws IOException {
     InSyncHistory history = new InSyncHistory(graceTicks);
     List<Path> snapshots = folder.controllerSnapshots();
     RaftPosition start = RaftPosition.NONE;
     try {
       if (!snapshots.isEmpty()) {
-        start = KafkaFolder.endOfSnapshot(snapshots.getLast());
-        for (RecordBatch batch : batchesOf(snapshots.getLast())) {
+        Path snapshot =
+            snapshots.stream()
+                .filter(each -> KafkaFolder.endOfSnapshot(each).endOffset() <= fromOffset)
+                .findFirst()
+                .orElse(snapshots.getLast());
+        start = KafkaFolder.endOfSnapshot(snapshot);
+        for (RecordBatch batch : batchesOf(snapshot)) {
           history.replay(batch, start);
         }
       }
       for (Segment segment : KafkaFolder.segmentsOf(folder.controllerLog())) {
         for (RecordBatch batch : batchesOf(segment.file())) {
-          if (batch.baseOffset() >= start.endOffset()) {
+          if (batch.baseOffset() >= start.endOffset() && batch.baseOffset() < endOffset) {
             history.replay(
                 batch, new RaftPosition(batch.partitionLeaderEpoch(), batch.nextOffset()));
           }

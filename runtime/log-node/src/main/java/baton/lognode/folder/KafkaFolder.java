@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import baton.server.files.DurableFiles;
 import baton.server.files.PrivateFolders;
-import baton.server.kafka.SpoolTopic;
 import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.NodeStatus.Election;
@@ -284,9 +283,11 @@ public final class KafkaFolder {
         .toList();
   }
 
-  public boolean hasSpools() throws IOException {
+  public List<SpoolFolder> spools() throws IOException {
     return replicas().stream()
-        .anyMatch(replica -> SpoolTopic.isNamed(replica.getFileName().toString()));
+        .filter(replica -> new ReplicaFolder(replica).isSpool())
+        .map(replica -> new SpoolFolder(this, replica))
+        .toList();
   }
 
   /** While the broker is stopped, and after {@link Scrubber#repair}: what it will find. */
@@ -343,7 +344,7 @@ public final class KafkaFolder {
   public Map<StreamId, Path> replicasByStream() throws IOException {
     Map<StreamId, Path> found = new HashMap<>();
     for (Path replica : replicas()) {
-      if (!SpoolTopic.isNamed(replica.getFileName().toString())) {
+      if (!new ReplicaFolder(replica).isSpool()) {
         new ReplicaFolder(replica).stream().ifPresent(stream -> found.put(stream, replica));
       }
     }

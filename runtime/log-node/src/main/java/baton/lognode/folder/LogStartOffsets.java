@@ -34,14 +34,6 @@ public final class LogStartOffsets {
     }
   }
 
-  /** Likewise before Kafka starts, for a replica that ends at that offset. */
-  void lowerTo(String replica, long endOffset) throws IOException {
-    if (read().getOrDefault(replica, 0L) > endOffset) {
-      copy(Map.of(replica, endOffset));
-    }
-    lowerToOurCopy();
-  }
-
   /** Our copy, by the name of each replica's folder. */
   Map<String, Long> read() throws IOException {
     return ours.readSealed();

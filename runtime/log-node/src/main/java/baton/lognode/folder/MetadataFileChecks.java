@@ -64,6 +64,7 @@ public record MetadataFileChecks(KafkaFolder folder) {
     Map<String, List<ReplicaFolder>> byTopic =
         folder.replicas().stream()
             .map(ReplicaFolder::new)
+            .filter(replica -> !replica.isSpool())
             .collect(groupingBy(ReplicaFolder::topic));
     for (List<ReplicaFolder> replicas : byTopic.values()) {
       List<Optional<String>> ids = replicas.stream().map(ReplicaFolder::topicId).toList();
@@ -108,6 +109,9 @@ public record MetadataFileChecks(KafkaFolder folder) {
     Map<String, String> idsByTopic = new HashMap<>();
     for (Path log : folder.logs()) {
       ReplicaFolder replica = new ReplicaFolder(log);
+      if (replica.isSpool()) {
+        continue; // Each start writes its ID anew.
+      }
       if (!Files.exists(replica.topicIdFile())
           && !log.equals(folder.controllerLog())
           && replica.hasRecords()) {

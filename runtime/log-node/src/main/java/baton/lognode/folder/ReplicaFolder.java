@@ -3,6 +3,7 @@ package baton.lognode.folder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import baton.server.files.DurableFiles;
+import baton.server.kafka.SpoolTopic;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.StreamId;
 import java.io.IOException;
@@ -21,6 +22,10 @@ record ReplicaFolder(Path folder) {
   String topic() {
     String name = folder.getFileName().toString();
     return name.substring(0, name.lastIndexOf('-'));
+  }
+
+  boolean isSpool() {
+    return SpoolTopic.isNamed(topic());
   }
 
   Path topicIdFile() {

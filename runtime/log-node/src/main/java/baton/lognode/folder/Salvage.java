@@ -23,7 +23,7 @@ public record Salvage(Path folder) {
       Pattern.compile("[a-z-]+-offset-checkpoint|meta\\.properties|baton-(?!protections)[a-z-]+");
   private static final Pattern REPLICAS_FILE =
       Pattern.compile(
-          "[a-z-]+-offset-checkpoint|baton-trims|baton-committed|baton-cuts|baton-suspect");
+          "[a-z-]+-offset-checkpoint|baton-trims|baton-committed|baton-cuts|baton-suspect|baton-spool-doubts");
 
   /**
    * Ends a replica within the first of its last segments. What comes before stays, since a power
@@ -67,6 +67,12 @@ public record Salvage(Path folder) {
       }
     }
     DurableFiles.sync(replica);
+  }
+
+  /** Takes a file out of its replica. */
+  void keep(Segment segment) throws IOException {
+    Files.move(segment.file(), keepingPlace(segment.file()));
+    DurableFiles.sync(folder);
   }
 
   /** While Kafka runs: copies the files that hold a replica's records from that offset on. */
@@ -114,11 +120,19 @@ public record Salvage(Path folder) {
 
   /**
    * Has the node start as on an empty disk. The replicas stay, since they may be the only ones with
-   * some record, unless it is one of their files that is damaged.
+   * some record. If the damaged file is one that names a topic, only that topic's replicas go.
    */
   public void giveUp(Path damaged) throws IOException {
     List<Path> replicas = new KafkaFolder(folder).replicas();
-    giveUp(damaged, replicas.stream().anyMatch(damaged::startsWith) ? List.of() : replicas);
+    List<String> spoiltTopics =
+        replicas.stream().filter(damaged::startsWith).map(Salvage::topicOf).toList();
+    giveUp(
+        damaged,
+        replicas.stream().filter(replica -> !spoiltTopics.contains(topicOf(replica))).toList());
+  }
+
+  private static String topicOf(Path replica) {
+    return new ReplicaFolder(replica).topic();
   }
 
   /** The damaged file goes last, so that a crash in between leads here again. */

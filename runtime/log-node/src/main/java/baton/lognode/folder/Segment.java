@@ -220,6 +220,22 @@ public record Segment(Path file) {
     }
   }
 
+  /** Every batch that passes its checksum, behind damage too. Their offsets have no checksum. */
+  byte[] soundBatches() throws IOException {
+    ByteBuffer bytes = bytesFrom(0);
+    ByteArrayOutputStream found = new ByteArrayOutputStream();
+    for (int position = 0; position + HEADER_BYTES <= bytes.limit(); ) {
+      if (isWholeBatch(bytes, position)) {
+        int batchBytes = bytes.getInt(position + LENGTH_AT) + LENGTH_COUNTS_FROM;
+        found.write(bytes.array(), position, batchBytes);
+        position += batchBytes;
+      } else {
+        position++;
+      }
+    }
+    return found.toByteArray();
+  }
+
   static Optional<ByteBuffer> firstIfWhole(byte[] batches) {
     ByteBuffer bytes = ByteBuffer.wrap(batches);
     return batches.length >= HEADER_BYTES && isWholeBatch(bytes, 0)

@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import baton.server.files.DurableFiles;
-import baton.server.kafka.SpoolTopic;
 import baton.server.kafka.status.SpoolRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -22,14 +21,19 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 /** The files of this node's spool of one log. They may not exist yet. */
 public record SpoolFolder(KafkaFolder folder, Path replica) {
   public static Optional<SpoolFolder> find(KafkaFolder folder, String topic) throws IOException {
-    return folder.replicas().stream()
-        .filter(replica -> SpoolTopic.isNamed(topic) && topic.equals(topicOf(replica)))
-        .findAny()
-        .map(replica -> new SpoolFolder(folder, replica));
+    return folder.spools().stream().filter(spool -> topic.equals(topicOf(spool.replica))).findAny();
   }
 
   public String name() {
     return replica.getFileName().toString();
+  }
+
+  public boolean hasFiles() throws IOException {
+    return !KafkaFolder.segmentsOf(replica).isEmpty();
+  }
+
+  public long endOffset() throws IOException {
+    return new ReplicaFolder(replica).survey(0).endOffset();
   }
 
   /** The answer to a {@link SpoolRequest}, whether or not Kafka runs. It leaves out damage. */
@@ -49,7 +53,7 @@ public record SpoolFolder(KafkaFolder folder, Path replica) {
     return page.toByteArray();
   }
 
-  /** Call it only while the broker is stopped, and after the {@link Scrubber}'s repair. */
+  /** Call it only while the broker is stopped, and after the {@link SpoolRepair}. */
   public Appender openForAppends(String topicId) throws IOException {
     Files.createDirectories(replica);
     new ReplicaFolder(replica).writeTopicId(topicId);
@@ -66,35 +70,30 @@ public record SpoolFolder(KafkaFolder folder, Path replica) {
     return new ReplicaFolder(replica).topic();
   }
 
-  /** Adds to the last file, as Kafka would. The records are durable once it is closed. */
+  /** Adds to the last file, as Kafka would. */
   public static final class Appender implements AutoCloseable {
-    private final Path replica;
     private final FileChannel file;
     private final int epoch;
     private long nextOffset;
 
     private Appender(SpoolFolder spool, Segment last) throws IOException {
-      replica = spool.replica();
       file = FileChannel.open(last.file(), CREATE, WRITE);
       Segment.Verdict whole = last.check();
       file.truncate(whole.goodBytes()).position(whole.goodBytes());
       nextOffset = whole.endOffset();
-      // Kafka would drop the new records if a cut has taken the end back below the last trim.
-      new LogStartOffsets(spool.folder()).lowerTo(spool.name(), nextOffset);
-      epoch = new LeaderEpochs(replica).endAt(nextOffset);
+      epoch = new LeaderEpochs(spool.replica()).endAt(nextOffset); // That also syncs the folder.
     }
 
+    /** Returns once the records are durable. */
     public void append(SimpleRecord[] records) throws IOException {
       MemoryRecords.withRecords(nextOffset, Compression.NONE, epoch, records).writeFullyTo(file);
+      file.force(true);
       nextOffset += records.length;
     }
 
     @Override
     public void close() throws IOException {
-      try (file) {
-        file.force(true);
-      }
-      DurableFiles.sync(replica);
+      file.close();
     }
   }
 }

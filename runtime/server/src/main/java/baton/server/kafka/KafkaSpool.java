@@ -3,6 +3,7 @@ package baton.server.kafka;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
+import baton.engine.cluster.port.SpoolNote;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,10 +28,12 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.metrics.KafkaMetric;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -68,11 +71,13 @@ final class KafkaSpool implements Spool {
 
   // All are set by the first call.
   private Metrics metrics;
+  private KafkaMetric byteCount;
   private NetworkClient client;
   private Node broker;
   private TopicPartition partition;
   private Uuid topicId;
   private int leaderEpoch;
+  private boolean isFenced;
 
   /**
    * @param finder blocks
@@ -84,10 +89,14 @@ final class KafkaSpool implements Spool {
     this.appendCheck = appendCheck;
   }
 
-  /** A topic that is made anew counts its leader epochs from zero again. */
   @Override
   public long epoch() {
-    return call(() -> topicId.getLeastSignificantBits() + leaderEpoch);
+    return call(() -> SpoolTopic.epochOf(topicId, leaderEpoch));
+  }
+
+  @Override
+  public boolean isFenced() {
+    return call(() -> isFenced);
   }
 
   @Override
@@ -105,16 +114,24 @@ final class KafkaSpool implements Spool {
   }
 
   @Override
-  public void visitFrom(long offset, Consumer<byte[]> visitor) {
+  public void visitFrom(long offset, Consumer<Log.Entry> records, Consumer<SpoolNote> notes) {
     var _ =
         call(
             () -> {
               long next = Math.max(offset, find(ListOffsetsRequest.EARLIEST_TIMESTAMP).offset());
               long end = find(ListOffsetsRequest.LATEST_TIMESTAMP).offset();
               while (next < end) {
-                List<byte[]> records = fetch(next);
-                records.forEach(visitor);
-                next += records.size();
+                for (Record record : fetch(next)) {
+                  // A node of 0.4.0 copies its peers' notes along with their records.
+                  if (record.hasKey()) {
+                    Optional.of(NoteRecord.from(record).note())
+                        .filter(note -> note.node() == broker.id())
+                        .ifPresent(notes);
+                  } else {
+                    records.accept(new Log.Entry(next, Utils.toArray(record.value())));
+                  }
+                  next++;
+                }
               }
               return next;
             });
@@ -185,6 +202,7 @@ final class KafkaSpool implements Spool {
     broker = place.broker();
     metrics = ResponseLimit.applyTo(new Metrics());
     client = BrokerConnections.newClient(settings, "spool", metrics);
+    byteCount = metrics.metric(metrics.metricName("incoming-byte-total", "spool-metrics"));
     long deadlineMillis = MonotonicTime.INSTANCE.hiResClockMs() + TIMEOUT_MILLIS;
     var _ = client.ready(broker, now()); // The only call that connects.
     while (!client.isReady(broker, now())) {
@@ -194,8 +212,8 @@ final class KafkaSpool implements Spool {
         (MetadataResponse) exchange(new MetadataRequest.Builder(List.of(place.topic()), false));
     for (MetadataResponse.TopicMetadata topic : answer.topicMetadata()) {
       for (MetadataResponse.PartitionMetadata spool : topic.partitionMetadata()) {
-        if (spool.replicaIds.equals(List.of(broker.id()))
-            && spool.leaderId.equals(Optional.of(broker.id()))) {
+        if (spool.replicaIds.equals(List.of(broker.id()))) {
+          isFenced = spool.leaderId.isEmpty();
           partition = spool.topicPartition;
           topicId = topic.topicId();
           leaderEpoch = spool.leaderEpoch.orElseThrow();
@@ -234,16 +252,18 @@ final class KafkaSpool implements Spool {
             .setCurrentLeaderEpoch(leaderEpoch)
             .setTimestamp(wanted);
     var topic = new ListOffsetsTopic().setName(partition.topic()).setPartitions(List.of(question));
-    var answer =
-        (ListOffsetsResponse)
-            exchange(
-                ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
-                    .setTargetTimes(List.of(topic)));
+    // A replica that does not lead answers a consumer's fetch, but this only for a debugging tool.
+    var request =
+        isFenced
+            ? ListOffsetsRequest.Builder.forReplica(
+                ApiKeys.LIST_OFFSETS.latestVersion(), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
+            : ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED);
+    var answer = (ListOffsetsResponse) exchange(request.setTargetTimes(List.of(topic)));
     return answer.topics().getFirst().partitions().getFirst();
   }
 
   /** At least the record at that offset. */
-  private List<byte[]> fetch(long offset) {
+  private List<Record> fetch(long offset) {
     var wanted =
         new FetchRequest.PartitionData(topicId, offset, -1, FETCH_BYTES, Optional.of(leaderEpoch));
     var answer =
@@ -253,16 +273,16 @@ final class KafkaSpool implements Spool {
                     ApiKeys.FETCH.latestVersion(), 0, 0, Map.of(partition, wanted)));
     FetchResponseData.PartitionData fetched =
         answer.data().responses().getFirst().partitions().getFirst();
-    List<Log.Entry> entries = ReplicaClient.wholeRecords(fetched, offset);
-    if (entries.isEmpty()) {
-      throw unavailable("is damaged at offset " + offset);
+    List<Record> records = ReplicaClient.soundRun(fetched, offset);
+    if (records.isEmpty()) {
+      throw unavailable("gives no sound record at offset " + offset);
     }
-    return entries.stream().map(Log.Entry::bytes).toList();
+    return records;
   }
 
   /**
    * Returns only an answer without errors. Metadata is the exception, since it has an error for the
-   * spool of each other node that is down.
+   * spool of each node that is down or fenced. The answer may take any time while it is arriving.
    */
   private AbstractResponse exchange(AbstractRequest.Builder<?> request) {
     long deadlineMillis = MonotonicTime.INSTANCE.hiResClockMs() + TIMEOUT_MILLIS;
@@ -270,11 +290,15 @@ final class KafkaSpool implements Spool {
       poll(deadlineMillis);
     }
     client.send(
-        client.newClientRequest(broker.idString(), request, now(), true, TIMEOUT_MILLIS, null),
+        client.newClientRequest(broker.idString(), request, now(), true, Integer.MAX_VALUE, null),
         now());
     List<ClientResponse> responses;
     do {
+      double bytesBefore = receivedBytes();
       responses = poll(deadlineMillis);
+      if (receivedBytes() > bytesBefore) {
+        deadlineMillis = MonotonicTime.INSTANCE.hiResClockMs() + TIMEOUT_MILLIS;
+      }
     } while (responses.isEmpty());
     AbstractResponse answer = responses.getFirst().responseBody();
     if (answer == null) {
@@ -284,6 +308,10 @@ final class KafkaSpool implements Spool {
       throw unavailable("answers " + answer.errorCounts().keySet());
     }
     return answer;
+  }
+
+  private double receivedBytes() {
+    return (Double) byteCount.metricValue();
   }
 
   private List<ClientResponse> poll(long deadlineMillis) {

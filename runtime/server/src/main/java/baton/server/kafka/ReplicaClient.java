@@ -396,20 +396,27 @@ final class ReplicaClient implements AutoCloseable {
 
   /** Those from that offset up to the first gap or damage. */
   static List<Entry> wholeRecords(FetchResponseData.PartitionData fetched, long offset) {
-    List<Entry> entries = new ArrayList<>();
+    return soundRun(fetched, offset).stream()
+        .map(record -> new Entry(record.offset(), Utils.toArray(record.value())))
+        .toList();
+  }
+
+  /** Likewise, with their keys. */
+  static List<Record> soundRun(FetchResponseData.PartitionData fetched, long offset) {
+    List<Record> records = new ArrayList<>();
     try {
       for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
         batch.ensureValid();
         for (Record record : batch) {
-          if (record.offset() == offset + entries.size()) {
-            entries.add(new Entry(record.offset(), Utils.toArray(record.value())));
+          if (record.offset() == offset + records.size()) {
+            records.add(record);
           }
         }
       }
     } catch (KafkaException damaged) {
       // The records before it are good.
     }
-    return entries;
+    return records;
   }
 
   /** Empty while there is no free connection to that broker. */

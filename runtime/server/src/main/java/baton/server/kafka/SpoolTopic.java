@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 
@@ -27,6 +29,7 @@ public final class SpoolTopic {
   public static final String BROKER_SETTING = "baton.keeps.spools";
 
   private static final String PREFIX = "baton-spools-";
+  private static final int FIND_MILLIS = 2_000;
 
   private static final Map<String, String> SAFE =
       Map.of(
@@ -44,6 +47,24 @@ public final class SpoolTopic {
 
   public static String nameFor(String topicId) {
     return PREFIX + topicId;
+  }
+
+  /** A topic that is made anew counts its leader epochs from zero again. */
+  public static long epochOf(Uuid topicId, int leaderEpoch) {
+    return topicId.getLeastSignificantBits() + leaderEpoch;
+  }
+
+  /** Kafka names a broker that it has fenced only when it is asked for such. */
+  static List<Node> findBroker(Admin admin, int node) throws InterruptedException {
+    var options = new DescribeClusterOptions().includeFencedBrokers(true).timeoutMs(FIND_MILLIS);
+    try {
+      return admin.describeCluster(options).nodes().get().stream()
+          .filter(broker -> broker.id() == node)
+          .toList();
+    } catch (ExecutionException | KafkaException failure) {
+      throw new LogUnavailable(
+          "Cannot find log node " + node + ": " + failure.getMessage(), failure);
+    }
   }
 
   /** See {@link baton.engine.cluster.port.Log#prepareSpools}. */

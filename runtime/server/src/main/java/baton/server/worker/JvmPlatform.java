@@ -256,6 +256,7 @@ final class JvmPlatform implements Platform {
     // `baton dev` shows only warnings, and would otherwise wait without a word.
     boolean needsOperator =
         notice == LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER
+            || notice == LifecycleEvent.AWAITING_OPERATOR
             || notice == LifecycleEvent.IDENTITY_IN_USE;
     Level level = engine.isScratch() ? Level.DEBUG : needsOperator ? Level.WARN : Level.INFO;
     LOG.atLevel(level).log("{}: {}", what, detail);

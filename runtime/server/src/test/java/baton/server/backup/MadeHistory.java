@@ -133,8 +133,10 @@ final class MadeHistory {
             (_, method, arguments) -> {
               if (method.getName().equals("visitFrom")) {
                 @SuppressWarnings("unchecked")
-                var visitor = (Consumer<byte[]>) arguments[1];
-                spooled.forEach(visitor);
+                var visitor = (Consumer<Log.Entry>) arguments[1];
+                for (int offset = 0; offset < spooled.size(); offset++) {
+                  visitor.accept(new Log.Entry(offset, spooled.get(offset)));
+                }
               }
               return 0L;
             });

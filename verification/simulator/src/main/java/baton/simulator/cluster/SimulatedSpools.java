@@ -3,13 +3,19 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 
+import baton.engine.cluster.control.SpooledManifest;
+import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
+import baton.engine.cluster.port.SpoolNote;
+import baton.engine.cluster.port.SpoolNote.Extent;
+import baton.engine.cluster.port.SpoolNote.Loss;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,6 +50,9 @@ final class SimulatedSpools {
     List<byte[]> records = new ArrayList<>();
     int start;
     long epoch;
+    long runEpoch;
+    boolean isFenced;
+    Loss loss = Loss.NONE;
     int runCount;
     long downUntil;
     boolean isDown;
@@ -59,6 +68,9 @@ final class SimulatedSpools {
   private final Observer observer;
   private final List<Node> nodes =
       IntStream.range(0, NODES.size()).mapToObj(_ -> new Node()).toList();
+
+  /** The records that stand for notes. */
+  private final Map<byte[], SpoolNote> notes = new IdentityHashMap<>();
 
   /** The protocol outlasts one node whose disk cannot be trusted. */
   private int unsound;
@@ -110,7 +122,65 @@ final class SimulatedSpools {
 
   /** Kafka fences the node for a moment, which leaves its connections open. */
   void fence(int index) {
-    nodes.get(index).epoch++;
+    fenceForGood(index);
+    long epoch = nodes.get(index).epoch;
+    eventLoop.after(eventLoop.span(MILLI, 300 * MILLI), () -> unfence(index, epoch));
+  }
+
+  /** As a node does that stands aside. It lasts until the next restart. */
+  void fenceForGood(int index) {
+    nodes.get(index).isFenced = true;
+    beginEpoch(index);
+  }
+
+  private void unfence(int index, long epoch) {
+    if (nodes.get(index).epoch == epoch) {
+      nodes.get(index).isFenced = false;
+      beginEpoch(index);
+    }
+  }
+
+  /** The note follows a moment later. */
+  private void beginEpoch(int index) {
+    Node node = nodes.get(index);
+    long epoch = ++node.epoch;
+    eventLoop.after(
+        eventLoop.span(MILLI, 100 * MILLI),
+        () -> {
+          if (node.epoch == epoch && !node.isDown) {
+            writeNote(index);
+          }
+        });
+  }
+
+  private void writeNote(int index) {
+    Node node = nodes.get(index);
+    byte[] record = SpooledManifest.seal();
+    notes.put(record, new SpoolNote(index, node.epoch, node.runEpoch, node.loss));
+    node.records.add(record);
+  }
+
+  /** These nodes restart on empty disks, which they know. */
+  void loseDisks(List<Integer> indexes) {
+    for (int index : indexes) {
+      restart(index, SECOND);
+      Node node = nodes.get(index);
+      node.records = new ArrayList<>();
+      node.start = 0;
+      node.loss = new Loss(Extent.ANY_RECORD, node.epoch - 1, Set.of());
+      writeNote(index);
+    }
+  }
+
+  void trustDisk(int index) {
+    restart(index, SECOND);
+    nodes.get(index).loss = Loss.NONE;
+    writeNote(index);
+  }
+
+  /** From now on no restart harms a disk. */
+  void keepDisksSound() {
+    unsound = -1;
   }
 
   void takeDownForGood(int index) {
@@ -128,7 +198,8 @@ final class SimulatedSpools {
     node.isDown = true;
     eventLoop.after(downMicros, () -> comeBack(index));
     node.runCount++;
-    node.epoch++;
+    node.runEpoch = ++node.epoch;
+    node.isFenced = false;
     eventLoop.trace("fault", "log node " + index + " restarts");
     if (index == unsound) {
       Disk disk = harmedDisk(node);
@@ -214,7 +285,8 @@ final class SimulatedSpools {
     private int runCount = NONE;
     private long epoch;
     private int nextOffset = NONE;
-    private boolean isInTurn = true;
+    private boolean isInTurn;
+    private boolean isFenced;
     private boolean isBroken;
 
     Connection(int index, IntPredicate fails, BooleanSupplier damages, Runnable timedOut) {
@@ -232,8 +304,22 @@ final class SimulatedSpools {
     }
 
     @Override
+    public boolean isFenced() {
+      call(() -> {});
+      return isFenced;
+    }
+
+    @Override
     public long append(byte[] record) {
-      call(() -> land(record));
+      call(
+          () -> {
+            if (!node.isFenced) {
+              land(record);
+            }
+          });
+      if (node.isFenced) {
+        throw failure();
+      }
       if (nextOffset == NONE
           && index == unsound
           && eventLoop.now() < faultsUntil
@@ -247,14 +333,24 @@ final class SimulatedSpools {
 
     @Override
     public long appendInNewFile(byte[] record) {
+      isInTurn = nextOffset == NONE; // Only a leader's own connection begins like this.
       return append(record);
     }
 
     @Override
-    public void visitFrom(long offset, Consumer<byte[]> visitor) {
+    public void visitFrom(long offset, Consumer<Log.Entry> records, Consumer<SpoolNote> ownNotes) {
       call(() -> {});
       requireEpoch();
-      node.records.stream().skip(Math.max(offset, node.start)).map(this::fetch).forEach(visitor);
+      for (int next = Math.toIntExact(Math.max(offset, node.start));
+          next < node.records.size();
+          next++) {
+        byte[] record = node.records.get(next);
+        if (!(notes.get(record) instanceof SpoolNote note)) {
+          records.accept(new Log.Entry(next, fetch(record)));
+        } else if (note.node() == index) {
+          ownNotes.accept(note);
+        }
+      }
     }
 
     @Override
@@ -284,6 +380,7 @@ final class SimulatedSpools {
       } else if (!isConnected) {
         runCount = node.runCount;
         epoch = node.epoch;
+        isFenced = node.isFenced;
       }
     }
 

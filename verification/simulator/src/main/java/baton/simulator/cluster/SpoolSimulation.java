@@ -14,6 +14,7 @@ import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.RecordQueue;
+import baton.engine.cluster.control.SpoolHandover;
 import baton.engine.cluster.control.SpoolTail;
 import baton.engine.cluster.control.SpoolTakeover;
 import baton.engine.cluster.format.Payload;
@@ -232,6 +233,7 @@ public final class SpoolSimulation {
     private final SpoolTail own;
     private SpoolTakeover takeover;
     private ControlLogWriter writer;
+    private SpoolHandover handover;
     private long position;
     private boolean holdsUpNextJob;
     private boolean isLeading;
@@ -267,6 +269,11 @@ public final class SpoolSimulation {
         stop();
         writer.close();
         startLeader(writer.spoolTail()); // The same worker, after another has failed.
+      } else if (isLeading && !isCalm && eventLoop.chance(0.5)) {
+        writer.close();
+        handover = new SpoolHandover(telemetry, newJobs(), connection, writer.spoolTail());
+        handover.start();
+        eventLoop.after(eventLoop.span(MILLI, 3 * SECOND), this::stop);
       } else {
         stop();
       }
@@ -275,7 +282,7 @@ public final class SpoolSimulation {
     private void claimed(ControlLogState state) {
       if (state.isFreshlyClaimedBy(self)) {
         writer = new ControlLogWriter(clock, telemetry, this::newJobs, connection, state);
-        takeover = new SpoolTakeover(telemetry, newJobs(), connection, state);
+        takeover = new SpoolTakeover(clock, telemetry, newJobs(), connection, state);
         takeover.start(
             own,
             () -> {
@@ -293,7 +300,7 @@ public final class SpoolSimulation {
     }
 
     private void recordNext() {
-      if (isStopped) {
+      if (isStopped || handover != null) {
         return;
       }
       Acknowledged next = new Acknowledged(position, eventLoop.random.nextLong());
@@ -320,7 +327,9 @@ public final class SpoolSimulation {
       if (!isStopped) {
         clock.tick();
         jobs.tick();
-        if (writer != null) {
+        if (handover != null) {
+          handover.tick();
+        } else if (writer != null) {
           writer.tick();
           takeover.tick();
         }

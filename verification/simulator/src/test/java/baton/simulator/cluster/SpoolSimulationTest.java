@@ -30,6 +30,7 @@ class SpoolSimulationTest {
             "manifests_committed_by_spools",
             "manifests_adopted",
             "own_spools_adopted",
+            "spools_handed_a_tail",
             "spool_closed",
             "spools_emptied",
             "spools_damaged",

@@ -8,6 +8,7 @@ import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Streams;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,66 @@ class SpoolsTest extends ClusterFixture {
 
     assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 10 * SECOND)).isTrue();
     assertThat(total("manifests_adopted")).isPositive();
+  }
+
+  @Test
+  void noWorkerLeadsWithoutAnOperatorIfTwoSpoolsHaveLostTheirRecords() {
+    formWithSpools();
+    cluster.machines.forEach(SimulatedMachine::stop);
+    long served = count(LifecycleEvent.SERVING);
+
+    spools.loseDisks(List.of(0, 1));
+    cluster.machines.forEach(SimulatedMachine::start);
+    eventLoop.runFor(20 * SECOND);
+
+    assertThat(count(LifecycleEvent.SERVING)).isEqualTo(served);
+
+    spools.trustDisk(1);
+
+    assertThat(eventLoop.runUntil(cluster::isWhole, 30 * SECOND)).isTrue();
+  }
+
+  @Test
+  void afterABlackoutTheSpoolOfANodeThatStandsAsideIsRead() {
+    formWithSpools();
+    cluster.machines.forEach(SimulatedMachine::stop);
+    SimulatedSpools.NODES.forEach(node -> spools.restart(node, SECOND));
+    eventLoop.runFor(2 * SECOND);
+
+    spools.fenceForGood(2);
+    cluster.machines.forEach(SimulatedMachine::start);
+
+    assertThat(eventLoop.runUntil(cluster::isWhole, 10 * SECOND)).isTrue();
+  }
+
+  @Test
+  void nodesThatWereOnlyFencedDoWithoutTheThird() {
+    formWithSpools();
+    cluster.machines.forEach(SimulatedMachine::stop);
+
+    spools.fence(0);
+    spools.fence(1);
+    spools.takeDownForGood(2);
+    cluster.machines.forEach(SimulatedMachine::start);
+
+    assertThat(eventLoop.runUntil(cluster::isWhole, 10 * SECOND)).isTrue();
+  }
+
+  @Test
+  void aLeaderThatHasSteppedDownHandsOnItsTailAndIsThenNotNeeded() {
+    formWithSpools();
+    SimulatedMachine leader = machineOf(0);
+    cluster.log.refusesAppends = stream -> stream == Streams.CONTROL;
+    cluster.log.lateLandingChance = 0;
+    spools.takeDownForGood(2);
+    spools.restart(1, SECOND);
+
+    assertThat(eventLoop.runUntil(() -> total("spools_handed_a_tail") == 2, 20 * SECOND)).isTrue();
+    leader.stop();
+    cluster.log.refusesAppends = _ -> false;
+
+    assertThat(eventLoop.runUntil(() -> logState().openSpools().all().size() == 2, 60 * SECOND))
+        .isTrue();
   }
 
   @Test

@@ -1,10 +1,8 @@
 package baton.engine.cluster.control;
 
 import baton.engine.cluster.control.OpenSpools.Opened;
-import baton.engine.cluster.control.SpoolReadings.Reading;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
-import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.Streams;
 import java.util.List;
 import java.util.function.Supplier;
@@ -42,14 +40,17 @@ public record AcknowledgedState(ControlLogState copied, ControlLogState whole) {
     SpoolReadings readings = new SpoolReadings(first.openSpools());
     String lastFailure = "";
     for (Opened opened : first.openSpools().all()) {
-      try (Spool spool = log.spool(opened.node())) {
-        readings.add(Reading.of(first.openSpools(), opened, spool));
+      try {
+        readings.add(new SpoolReader(log, first.openSpools(), opened).read());
       } catch (LogUnavailable failure) {
         lastFailure = failure.getMessage();
       }
     }
     if (!readings.areEnough()) {
-      throw new LogUnavailable("too few log nodes show the last manifests: " + lastFailure);
+      throw new LogUnavailable(
+          readings
+              .describeLoss()
+              .orElse("too few log nodes show the last manifests: " + lastFailure));
     }
     // The control stream comes last, since the spools may have been trimmed meanwhile.
     log.confirmEnd(Streams.CONTROL);

@@ -47,6 +47,14 @@ public record OpenSpools(@Tag(1) long series, @Tag(2) long copiedCount, @Tag(3) 
 
   /** Whether it is of these spools, and not yet copied. */
   boolean lacks(SpooledManifest manifest) {
-    return !isEmpty() && manifest.series() == series && manifest.number() >= copiedCount;
+    return isOfTheSeries(manifest) && !manifest.isEnd() && manifest.number() >= copiedCount;
+  }
+
+  boolean isEndedBy(SpooledManifest record) {
+    return isOfTheSeries(record) && record.isEnd();
+  }
+
+  private boolean isOfTheSeries(SpooledManifest manifest) {
+    return !isEmpty() && manifest.series() == series;
   }
 }

@@ -1,34 +1,43 @@
 package baton.engine.cluster.control;
 
 import baton.engine.cluster.control.OpenSpools.Opened;
-import baton.engine.cluster.port.Spool;
-import java.util.ArrayList;
+import baton.engine.cluster.port.SpoolNote;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What has been read of the spools that the control stream lists, and whether that must include
  * every manifest which they have committed. It has no clock and does no I/O.
  */
 final class SpoolReadings {
-  /** What one connection has shown of a spool, without what the control stream has. */
-  record Reading(int node, long epoch, List<SpooledManifest> records) {
-    /** Blocks. A node that has restarted may hold the manifests at other offsets (rule 10). */
-    static Reading of(OpenSpools listed, Opened opened, Spool spool) {
-      long epoch = spool.epoch();
-      List<SpooledManifest> uncopied = new ArrayList<>();
-      spool.visitFrom(
-          epoch == opened.epoch() ? opened.firstOffset() : 0,
-          record -> {
-            SpooledManifest found = SpooledManifest.from(record);
-            if (listed.lacks(found)) {
-              uncopied.add(found);
-            }
-          });
-      return new Reading(opened.node(), epoch, uncopied);
+  /**
+   * What a spool has shown in one epoch, without what the control stream has.
+   *
+   * @param note the last that its node has written
+   */
+  record Reading(
+      Opened opened, long epoch, Optional<SpoolNote> note, List<SpooledManifest> records) {
+    /**
+     * Whether its node has run ever since it was listed. One that has not may be on an old disk.
+     */
+    boolean isUnbroken() {
+      return epoch == opened.epoch()
+          || currentNote().filter(each -> each.hasRunSince(opened.epoch())).isPresent();
+    }
+
+    /** A note of an earlier epoch may be one of an earlier run. */
+    Optional<SpoolNote> currentNote() {
+      return note.filter(each -> each.epoch() == epoch);
+    }
+
+    private Optional<SpoolNote> noteOfALoss() {
+      return note.filter(each -> each.loss().affects(opened.epoch()));
     }
   }
+
+  private record Pair(Opened one, Opened other) {}
 
   private final OpenSpools listed;
   private final Map<Integer, Reading> byNode = new HashMap<>();
@@ -38,31 +47,28 @@ final class SpoolReadings {
   }
 
   void add(Reading reading) {
-    byNode.put(reading.node(), reading);
+    byNode.put(reading.opened().node(), reading);
   }
 
-  /**
-   * Rule 6. Any two spools may have committed a manifest. Of each pair it takes one that has kept
-   * its epoch, or else both, since one that has restarted may be on an old disk.
-   */
+  /** Rule 6. Any two spools may have committed a manifest. */
   boolean areEnough() {
-    for (Opened one : listed.all()) {
-      for (Opened other : listed.all()) {
-        if (one.node() < other.node()
-            && !isUnbroken(one)
-            && !isUnbroken(other)
-            && !(isRead(one) && isRead(other))) {
-          return false;
-        }
-      }
-    }
-    return true;
+    return pairs().stream().allMatch(this::showsItsCommits) || reachTheEndOfTheTail();
+  }
+
+  /** What the operator must be told, if no further reading of these disks can be enough. */
+  Optional<String> describeLoss() {
+    return pairs().stream()
+        .filter(this::mayHaveLostACommit)
+        .findFirst()
+        .map(
+            pair ->
+                "the spools of log nodes %d and %d may both have lost the last commits, so no worker leads. Bring back one of those disks, or to go on without them, restart either node after `baton trust-disk`"
+                    .formatted(pair.one().node(), pair.other().node()));
   }
 
   /** What follows that entry, which may be later than the one that listed the spools. */
   List<SpooledManifest> after(OpenSpools latest) {
-    return latest.runAmong(
-        byNode.values().stream().flatMap(reading -> reading.records().stream()).toList());
+    return latest.runAmong(allRecords());
   }
 
   /** Whether two spools have it, or may have had it, when they were read. */
@@ -73,9 +79,43 @@ final class SpoolReadings {
         >= SpoolWriter.QUORUM;
   }
 
+  private boolean showsItsCommits(Pair pair) {
+    return isUnbroken(pair.one())
+        || isUnbroken(pair.other())
+        || (isRead(pair.one()) && isRead(pair.other()) && !mayHaveLostACommit(pair));
+  }
+
+  private boolean mayHaveLostACommit(Pair pair) {
+    Optional<SpoolNote> one = readingOf(pair.one()).flatMap(Reading::noteOfALoss);
+    Optional<SpoolNote> other = readingOf(pair.other()).flatMap(Reading::noteOfALoss);
+    return one.isPresent() && other.isPresent() && one.get().mayShareALossWith(other.get());
+  }
+
+  /** Rule 11. */
+  private boolean reachTheEndOfTheTail() {
+    long endNumber = listed.copiedCount() + after(listed).size();
+    return allRecords().stream()
+        .anyMatch(each -> listed.isEndedBy(each) && each.number() <= endNumber);
+  }
+
+  private List<Pair> pairs() {
+    return listed.all().stream()
+        .flatMap(one -> listed.all().stream().map(other -> new Pair(one, other)))
+        .filter(pair -> pair.one().node() < pair.other().node())
+        .toList();
+  }
+
+  private List<SpooledManifest> allRecords() {
+    return byNode.values().stream().flatMap(reading -> reading.records().stream()).toList();
+  }
+
   private boolean holds(Opened opened, SpooledManifest manifest) {
     return byNode.get(opened.node()).records().stream()
         .anyMatch(each -> each.number() == manifest.number());
+  }
+
+  private Optional<Reading> readingOf(Opened opened) {
+    return Optional.ofNullable(byNode.get(opened.node()));
   }
 
   private boolean isRead(Opened opened) {
@@ -83,6 +123,6 @@ final class SpoolReadings {
   }
 
   private boolean isUnbroken(Opened opened) {
-    return isRead(opened) && byNode.get(opened.node()).epoch() == opened.epoch();
+    return readingOf(opened).filter(Reading::isUnbroken).isPresent();
   }
 }

@@ -12,6 +12,12 @@ import java.util.List;
 public record SpoolTail(long series, long copiedCount, List<SpooledManifest> manifests) {
   public static final SpoolTail NONE = new SpoolTail(0, Long.MAX_VALUE, List.of());
 
+  /** The record that follows it in a spool. */
+  SpooledManifest end() {
+    long number = manifests.isEmpty() ? copiedCount : manifests.getLast().number() + 1;
+    return new SpooledManifest(series, number, List.of());
+  }
+
   /** False if the spools are another leader's, or the control stream has gone back. */
   boolean covers(OpenSpools listed) {
     return listed.series() == series && listed.copiedCount() >= copiedCount;

@@ -1,12 +1,15 @@
 package baton.engine.cluster.control;
 
-import baton.engine.cluster.control.OpenSpools.Opened;
 import baton.engine.cluster.control.SpoolReadings.Reading;
+import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
-import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
+import baton.engine.cluster.support.WorkerClock;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * What the winner of a claim does first, if the last leader has left spools open. It seals them,
@@ -15,24 +18,36 @@ import java.util.List;
  */
 public final class SpoolTakeover {
   private static final int FAILURES_BEFORE_PREPARING = 20;
+  private static final long REREAD_MILLIS = 200;
 
+  private final WorkerClock clock;
   private final Telemetry telemetry;
   private final Jobs jobs;
   private final Log log;
   private final ControlLogState logState;
   private final OpenSpools inherited;
   private final SpoolReadings readings;
+  private final Periodic rereads;
+
+  /** Their spools may yet get a note, a peer's records or the last leader's tail. */
+  private final List<SpoolReader> idleReaders = new ArrayList<>();
+
+  private OptionalLong lossFoundAt = OptionalLong.empty();
+  private Runnable done;
   private List<SpooledManifest> adopted = List.of();
   private boolean isOver;
 
   /** The state must end with this worker's claim. The jobs must be for this alone. */
-  public SpoolTakeover(Telemetry telemetry, Jobs jobs, Log log, ControlLogState logState) {
+  public SpoolTakeover(
+      WorkerClock clock, Telemetry telemetry, Jobs jobs, Log log, ControlLogState logState) {
+    this.clock = clock;
     this.telemetry = telemetry;
     this.jobs = jobs;
     this.log = log;
     this.logState = logState;
     inherited = logState.openSpools();
     readings = new SpoolReadings(inherited);
+    rereads = new Periodic(clock);
   }
 
   /**
@@ -41,24 +56,16 @@ public final class SpoolTakeover {
    * @param own what this worker has left as a leader
    */
   public void start(SpoolTail own, Runnable done) {
+    this.done = done;
     if (readings.areEnough()) {
-      adopt(List.of(), done);
+      adopt(List.of());
       return;
     } else if (own.covers(inherited)) {
       telemetry.count("own_spools_adopted", 1);
-      adopt(inherited.runAmong(own.manifests()), done);
+      adopt(inherited.runAmong(own.manifests()));
       return;
     }
-    for (Opened opened : inherited.all()) {
-      jobs.insist(
-          failures -> sealAndRead(opened, failures),
-          reading -> {
-            readings.add(reading);
-            if (readings.areEnough()) {
-              adopt(readings.after(inherited), done);
-            }
-          });
-    }
+    inherited.all().forEach(opened -> read(new SpoolReader(log, inherited, opened)));
   }
 
   /**
@@ -76,13 +83,20 @@ public final class SpoolTakeover {
   }
 
   public void tick() {
-    if (!isOver) {
-      jobs.tick();
+    if (isOver) {
+      return;
+    }
+    jobs.tick();
+    if (!idleReaders.isEmpty() && rereads.isDue(REREAD_MILLIS)) {
+      idleReaders.forEach(this::read);
+      idleReaders.clear();
     }
   }
 
   public long troubleMillis() {
-    return isOver ? 0 : jobs.troubleMillis();
+    return isOver
+        ? 0
+        : Math.max(jobs.troubleMillis(), clock.now() - lossFoundAt.orElse(clock.now()));
   }
 
   public void close() {
@@ -90,18 +104,36 @@ public final class SpoolTakeover {
     jobs.close();
   }
 
-  /** Runs in a job. Rule 5: after the seal, this spool commits nothing more for the last leader. */
-  private Reading sealAndRead(Opened opened, int failures) {
+  private void read(SpoolReader reader) {
+    jobs.insist(
+        failures -> sealAndRead(reader, failures),
+        reading -> {
+          readings.add(reading);
+          if (readings.areEnough()) {
+            adopt(readings.after(inherited));
+          } else if (!reading.isUnbroken()) {
+            idleReaders.add(reader);
+            readings.describeLoss().ifPresent(this::reportLoss);
+          }
+        });
+  }
+
+  /** Runs in a job. */
+  private Reading sealAndRead(SpoolReader reader, int failures) {
     if (failures > 0 && failures % FAILURES_BEFORE_PREPARING == 0) {
       var _ = log.prepareSpools(); // Spools that an operator has deleted count as empty disks.
     }
-    try (Spool spool = log.spool(opened.node())) {
-      var _ = spool.append(SpooledManifest.seal());
-      return Reading.of(inherited, opened, spool);
+    return reader.sealAndRead();
+  }
+
+  private void reportLoss(String description) {
+    if (lossFoundAt.isEmpty()) {
+      lossFoundAt = OptionalLong.of(clock.now());
+      telemetry.notice(LifecycleEvent.AWAITING_OPERATOR, description);
     }
   }
 
-  private void adopt(List<SpooledManifest> run, Runnable done) {
+  private void adopt(List<SpooledManifest> run) {
     close();
     adopted = run;
     if (!adopted.isEmpty()) {

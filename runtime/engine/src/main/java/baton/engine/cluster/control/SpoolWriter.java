@@ -163,7 +163,9 @@ final class SpoolWriter {
 
   /** Call it only once nothing more can be sent. */
   SpoolTail tail() {
-    return new SpoolTail(series, lastCommitted.copiedCount(), List.copyOf(tail));
+    return nodes.isEmpty()
+        ? SpoolTail.NONE
+        : new SpoolTail(series, lastCommitted.copiedCount(), List.copyOf(tail));
   }
 
   /** Whether the control stream lists no spool, and none is about to be. */

@@ -25,9 +25,10 @@
  *   <li>A spool is used over one connection, and an answer counts only at the very next offset.
  *   <li>A spool stays listed until all that it was sent is in the control stream.
  *   <li>The winner of a claim seals a spool before it reads it ({@code SpoolTakeover}), unless it
- *       wrote that spool itself ({@code SpoolTail}).
- *   <li>Of each pair of listed spools it needs one whose epoch is unchanged, or else both ({@code
- *       SpoolReadings}).
+ *       wrote that spool itself ({@code SpoolTail}). A node that Kafka has fenced seals its own.
+ *   <li>Of each pair of listed spools it needs one whose node has not restarted, or else both
+ *       ({@code SpoolReadings}). If both say that they may have lost records, it waits for an
+ *       operator (journal page 600).
  *   <li>It adopts the unbroken run of the last leader's manifests that follows the control
  *       stream's, and copies those before its roster.
  *   <li>A trim drops only what has been copied, and goes over the connection that gave the offset.
@@ -36,6 +37,8 @@
  *   <li>A log node that starts adds its peers' records to its spool before it serves, so it can be
  *       followed by the next (journal page 513). A reader looks for those at any offset, and no
  *       manifest commits so late that the copy could miss it.
+ *   <li>A leader that steps down appends all that it has not seen copied to the spools, with a mark
+ *       of its end. A reader that reaches that mark needs no other spool ({@code SpoolHandover}).
  * </ol>
  */
 package baton.engine.cluster.control;

@@ -123,7 +123,7 @@ public final class LeaderElect {
     code = logState.code().orElseThrow();
     version = logState.version();
     providers = logState.roster().map(Roster::providers).orElse(List.of());
-    spoolTakeover = new SpoolTakeover(telemetry, newJobs.get(), log, logState);
+    spoolTakeover = new SpoolTakeover(clock, telemetry, newJobs.get(), log, logState);
     spoolTakeover.start(ownTail, () -> begin(wonClaim, approvalsByHash));
   }
 

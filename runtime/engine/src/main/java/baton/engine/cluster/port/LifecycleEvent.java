@@ -54,6 +54,7 @@ public enum LifecycleEvent {
   RELEASED,
   LOG_TROUBLE,
   SPOOL_CLOSED,
+  AWAITING_OPERATOR,
   BAD_FRAME,
   OUTDATED_CODE
 }

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  * others had, at any offset.
  *
  * <p>Jobs call it, one at a time. Every method but {@link #close} blocks, and throws {@link
- * LogUnavailable} if it has not succeeded within about two seconds.
+ * LogUnavailable} once its node has been silent for about two seconds.
  */
 public interface Spool extends AutoCloseable {
   /**
@@ -20,9 +20,13 @@ public interface Spool extends AutoCloseable {
 
   /**
    * If two connections give the same number, the spool has kept all that it acknowledged between
-   * them. A restart of its node changes it.
+   * them. A restart of its node changes it, and so does Kafka's fencing, which a {@link SpoolNote}
+   * tells apart.
    */
   long epoch();
+
+  /** Whether Kafka has fenced its node in this epoch. It can then only be read. */
+  boolean isFenced();
 
   /** Returns the offset once the record is durable. After a failure it may still appear, once. */
   long append(byte[] record);
@@ -30,8 +34,12 @@ public interface Spool extends AutoCloseable {
   /** Likewise, but no earlier record shares its file, so that a trim up to it erases them all. */
   long appendInNewFile(byte[] record);
 
-  /** Visits every record from that offset, or from the first untrimmed one if that is later. */
-  void visitFrom(long offset, Consumer<byte[]> visitor);
+  /**
+   * Visits every record from that offset, or from the first untrimmed one if that is later.
+   *
+   * @param notes gets those that the spool's own node has written
+   */
+  void visitFrom(long offset, Consumer<Log.Entry> records, Consumer<SpoolNote> notes);
 
   /** Allows the records before that offset to be dropped. */
   void trim(long beforeOffset);

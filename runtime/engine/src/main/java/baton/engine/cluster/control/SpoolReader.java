@@ -1,0 +1,83 @@
+package baton.engine.cluster.control;
+
+import baton.engine.cluster.control.OpenSpools.Opened;
+import baton.engine.cluster.control.SpoolReadings.Reading;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Spool;
+import baton.engine.cluster.port.SpoolNote;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Reads one listed spool. While its epoch lasts, each read goes on from where the last one ended or
+ * failed. Its methods block, and jobs call them one at a time.
+ */
+final class SpoolReader {
+  private final Log log;
+  private final OpenSpools listed;
+  private final Opened opened;
+  private final List<SpooledManifest> records = new ArrayList<>();
+  private Optional<SpoolNote> note = Optional.empty();
+  private long epoch;
+  private long nextOffset;
+  private boolean hasSealed;
+
+  SpoolReader(Log log, OpenSpools listed, Opened opened) {
+    this.log = log;
+    this.listed = listed;
+    this.opened = opened;
+    epoch = opened.epoch();
+    nextOffset = opened.firstOffset();
+  }
+
+  Reading read() {
+    try (Spool spool = log.spool(opened.node())) {
+      followEpochOf(spool);
+      return readOn(spool);
+    }
+  }
+
+  /** Rule 5: after the seal, this spool commits nothing more for the last leader. */
+  Reading sealAndRead() {
+    try (Spool spool = log.spool(opened.node())) {
+      followEpochOf(spool);
+      if (!hasSealed && !spool.isFenced()) {
+        var _ = spool.append(SpooledManifest.seal());
+        hasSealed = true;
+      }
+      Reading reading = readOn(spool);
+      if (!hasSealed && reading.currentNote().isEmpty()) {
+        throw new LogUnavailable(
+            "log node %d is fenced, and has yet to seal its spool".formatted(opened.node()));
+      }
+      return reading;
+    }
+  }
+
+  /** A node that has restarted may hold the manifests at other offsets (rule 10). */
+  private void followEpochOf(Spool spool) {
+    if (spool.epoch() != epoch) {
+      epoch = spool.epoch();
+      nextOffset = 0;
+      hasSealed = false;
+      records.clear();
+      note = Optional.empty();
+    }
+  }
+
+  private Reading readOn(Spool spool) {
+    spool.visitFrom(
+        nextOffset,
+        entry -> {
+          SpooledManifest found = SpooledManifest.from(entry.bytes());
+          if (listed.lacks(found) || listed.isEndedBy(found)) {
+            records.add(found);
+          }
+          nextOffset = entry.offset() + 1;
+        },
+        latest -> note = Optional.of(latest));
+    return new Reading(opened, epoch, note, List.copyOf(records));
+  }
+}

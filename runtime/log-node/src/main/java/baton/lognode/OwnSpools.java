@@ -1,0 +1,130 @@
+package baton.lognode;
+
+import baton.engine.cluster.port.SpoolNote.Extent;
+import baton.lognode.OwnSpool.Place;
+import baton.lognode.folder.KafkaFolder;
+import baton.lognode.folder.SpoolDoubts;
+import baton.lognode.folder.SpoolFolder;
+import baton.server.kafka.SpoolTopic;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.Replicas;
+
+/** This node's spools, one for each log, by what the controllers say. */
+final class OwnSpools {
+  private final LogNodeSettings settings;
+  private final KafkaFolder folder;
+  private final Map<String, OwnSpool> byTopic = new ConcurrentHashMap<>();
+  private volatile boolean isTrusted;
+
+  OwnSpools(LogNodeSettings settings, KafkaFolder folder) {
+    this.settings = settings;
+    this.folder = folder;
+  }
+
+  List<OwnSpool> all() {
+    return List.copyOf(byTopic.values());
+  }
+
+  /** Empty until this node has judged what that spool may have lost. */
+  Optional<OwnSpool> ofTopic(String topic) {
+    return Optional.ofNullable(byTopic.get(topic));
+  }
+
+  /**
+   * Notes in each spool what it may have lost, before any worker can read it.
+   *
+   * @param image one in which the last run's broker is fenced
+   */
+  void openBeforeTheBroker(MetadataImage image, boolean isDiskTrusted) throws IOException {
+    isTrusted = isDiskTrusted;
+    SpoolDoubts doubts = new SpoolDoubts(folder);
+    for (Place place : placesIn(image)) {
+      SpoolFolder files = filesOf(place);
+      if (!files.hasFiles()) {
+        doubts.raise(files, Extent.ANY_RECORD);
+      }
+      Extent found = judge(doubts, files);
+      int lastEpoch =
+          image.topics().getPartition(place.topicId(), place.partition().partition()).leaderEpoch;
+      OwnSpool spool = new OwnSpool(place, files, lastEpoch + 1, found, isTrusted);
+      try (var appender = files.openForAppends(place.topicId().toString())) {
+        if (found != Extent.NONE || isTrusted) {
+          spool.writeNote(appender);
+        }
+      }
+      byTopic.put(place.partition().topic(), spool);
+    }
+    doubts.clear();
+  }
+
+  private Extent judge(SpoolDoubts doubts, SpoolFolder files) throws IOException {
+    try {
+      return doubts.of(files, settings.self(), settings.graceTicks());
+    } catch (NoSuchFileException _) {
+      return judge(doubts, files); // The controller has just deleted one of its old files.
+    }
+  }
+
+  /** Call it often while the broker runs. */
+  void follow(RunningKafka kafka) throws IOException {
+    List<Place> places = placesIn(kafka.image());
+    byTopic.values().removeIf(spool -> !places.contains(spool.place));
+    for (Place place : places) {
+      if (kafka.spool(place.partition()).orElse(null) instanceof Partition replica) {
+        if (!byTopic.containsKey(place.partition().topic())) {
+          open(place, kafka, replica);
+        }
+        byTopic.get(place.partition().topic()).follow(kafka, replica);
+      }
+    }
+  }
+
+  /** As a rule it has just been made. If not, this disk has missed it, and has lost all. */
+  private void open(Place place, RunningKafka kafka, Partition replica) throws IOException {
+    int epoch = replica.getLeaderEpoch();
+    Extent found = epoch == 0 ? Extent.NONE : Extent.ANY_RECORD;
+    OwnSpool spool = new OwnSpool(place, filesOf(place), epoch, found, isTrusted && epoch > 0);
+    if (found != Extent.NONE) {
+      spool.writeNote(kafka, replica);
+    }
+    byTopic.put(place.partition().topic(), spool);
+  }
+
+  private SpoolFolder filesOf(Place place) {
+    return new SpoolFolder(folder, folder.resolve(place.partition().toString()));
+  }
+
+  private List<Place> placesIn(MetadataImage image) {
+    int self = settings.self();
+    List<Place> all = new ArrayList<>();
+    for (TopicImage topic : image.topics().topicsById().values()) {
+      if (SpoolTopic.isNamed(topic.name())) {
+        Set<Integer> peers = new HashSet<>();
+        topic.partitions().values().forEach(each -> peers.addAll(Replicas.toList(each.replicas)));
+        peers.remove(self);
+        topic
+            .partitions()
+            .forEach(
+                (number, each) -> {
+                  if (Replicas.contains(each.replicas, self)) {
+                    var partition = new TopicPartition(topic.name(), number);
+                    all.add(new Place(self, partition, topic.id(), peers));
+                  }
+                });
+      }
+    }
+    return all;
+  }
+}
