@@ -84,6 +84,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Snapshots are not finishing, so the next recovery will be slow.
+      - alert: BatonTrimsFailing
+        expr: sum by (job) (increase(baton_trims_failed_total[2m])) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The log confirms no trim of some stream, so its disks may fill. Check the links among the log nodes.
+      - alert: BatonBasesStalled
+        expr: >
+          sum by (job) (increase(baton_snapshots_during_bases_total[5m])) > 0
+          and sum by (job) (increase(baton_base_committed_total[5m]) + increase(baton_layers_committed_total[5m])) == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: A base or a layer does not finish, so the log keeps growing. Check the bucket and the log's disks.
       - alert: BatonMembershipUnstable
         expr: max by (job) (changes(baton_generation[15m])) > 10
         labels: {severity: ticket}

@@ -355,6 +355,11 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Open: a post of calls that each allocate much can cost a failover](large-allocations-pause-a-worker.md)
 - [Opening a store took one large record on each core](large-records-at-a-start.md)
 - [The last log node took five minutes to stop](last-log-node-does-not-stop.md)
+- [spools-2, 4: the cluster went on without commits that two spools had lost](spools-2-two-spools-lose-a-commit.md)
+- [spools-5: one bit in a spool's small file made a node discard its log](spools-5-one-bit-discards-a-disk.md)
+- [spools-1, 3: a takeover waited for a spool whose node was well](spools-1-a-takeover-waits-for-a-fenced-node.md)
+- [spools-6: a takeover never ended on a slow link](spools-6-a-takeover-on-a-slow-link.md)
+- [limits-1: a cut between two log nodes stopped all trims](limits-1-one-stream-stops-all-trims.md)
 - [A consumer group stopped every log node](log-compaction-looks-like-damage.md)
 - [An even number of log nodes could wait for ever after a blackout](log-even-number-of-nodes.md)
 - [A later log folder beside copies that were put back and have run](log-later-folder-beside-old-copies.md)

@@ -9,7 +9,6 @@ import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.SpoolNote;
 import baton.engine.cluster.port.Streams;
-import baton.lognode.folder.DiskTrust;
 import baton.lognode.folder.KafkaFolder;
 import baton.lognode.folder.Segment;
 import baton.server.kafka.KafkaLog;
@@ -20,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -238,7 +236,7 @@ class SpoolsOnKafkaTest {
     assertThat(mayShareALoss(0, 1)).isTrue();
 
     nodes.kill(2);
-    new DiskTrust(folder.resolve("log-2")).give(Instant.now());
+    nodes.trustDisk(2);
     nodes.start(2);
     while (mayShareALoss(0, 1)) {
       Thread.sleep(100);

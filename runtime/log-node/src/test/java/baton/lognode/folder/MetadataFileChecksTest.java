@@ -242,6 +242,17 @@ class MetadataFileChecksTest {
   }
 
   @Test
+  void aTopicIdThatCannotBeMendedCostsNoOtherTopic() throws IOException {
+    Path alone = Files.createDirectory(root.resolve("orders-0")).resolve("partition.metadata");
+    Files.writeString(alone, "garbage");
+
+    folder.salvage().giveUp(files.damagedEssential().orElseThrow());
+
+    assertThat(files.damagedEssential()).isEmpty();
+    assertThat(root.resolve("baton-1/00000000000000000000.log")).hasContent("records");
+  }
+
+  @Test
   void aTopicIdThatDiffersFromItsNeighboursIsDamage() throws IOException {
     Path damaged = spoil("baton-1/partition.metadata", "wikv", "wikw");
     assertThat(files.damagedEssential()).contains(damaged);

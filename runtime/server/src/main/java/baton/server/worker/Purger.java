@@ -40,6 +40,7 @@ import java.util.stream.IntStream;
  */
 final class Purger {
   private static final long POLL_MILLIS = 100;
+  private static final int TRIM_TRIES = 3;
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
@@ -198,16 +199,13 @@ final class Purger {
     // The leader's trims miss a stream that no worker has written since. The control stream can be
     // read only from a mark.
     newFiles[Streams.CONTROL] = snapshot.spare().streamOffsets().get(Streams.CONTROL);
-    List<String> otherTopics =
-        outlasting(
-            () -> {
-              trim(newFiles);
-              return log.otherTopics();
-            });
+    List<Integer> untrimmed = trim(newFiles);
+    List<String> otherTopics = outlasting(log::otherTopics);
     List<Integer> unpurged = outlasting(this::emptySpools);
     log.eraseTrimmed();
     String aboutBucket = outlasting(() -> purgeBucket(snapshot, givenUpNanos));
     return report(start.horizonMillis(), otherTopics)
+        + aboutTrims(untrimmed)
         + aboutBucket
         + aboutSetAsideFiles()
         + aboutFences
@@ -324,12 +322,36 @@ final class Purger {
     return head.snapshot();
   }
 
-  private void trim(long[] offsets) {
-    for (int stream = 0; stream < Streams.COUNT; stream++) {
-      if (offsets[stream] > 0) {
-        log.trim(stream, offsets[stream]);
+  /**
+   * Trims each stream by itself, and returns those of which some replica has not followed. Each
+   * further try comes after a snapshot, so that an outage of the whole log uses up none.
+   */
+  private List<Integer> trim(long[] offsets) throws InterruptedException {
+    List<Integer> left =
+        IntStream.range(0, Streams.COUNT).filter(stream -> offsets[stream] > 0).boxed().toList();
+    for (int tries = 0; tries < TRIM_TRIES && !left.isEmpty(); tries++) {
+      if (tries > 0) {
+        var _ = snapshotOfNow();
       }
+      left = left.stream().filter(stream -> !tryTrim(stream, offsets[stream])).toList();
     }
+    return left;
+  }
+
+  private boolean tryTrim(int stream, long beforeOffset) {
+    try {
+      log.trim(stream, beforeOffset);
+      return true;
+    } catch (LogUnavailable _) {
+      return false;
+    }
+  }
+
+  private static String aboutTrims(List<Integer> untrimmed) {
+    return untrimmed.isEmpty()
+        ? ""
+        : "A log node has not followed the trim of streams %s. Purge again once every log node is in sync.\n"
+            .formatted(untrimmed);
   }
 
   private static String report(long horizonMillis, List<String> otherTopics) {

@@ -11,9 +11,11 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.ApiMessageType.ListenerType;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -28,16 +30,21 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.apache.kafka.common.utils.Utils;
 
-/** Leads the only replica of the first stream, and leaves one kind of request to the test. */
+/** Leads the only replica of the first stream, and leaves some kinds of request to the test. */
 final class FakeBroker implements AutoCloseable {
   final CompletableFuture<Void> firstReset = new CompletableFuture<>();
 
+  /** An answer pauses this long after each full kilobyte, as on a slow link. */
+  volatile long millisPerKilobyte;
+
   private final ServerSocket server;
-  private final ApiKeys kind;
-  private final Callable<ApiMessage> answers;
+  private final Map<ApiKeys, Callable<ApiMessage>> answers;
 
   FakeBroker(ApiKeys kind, Callable<ApiMessage> answers) throws IOException {
-    this.kind = kind;
+    this(Map.of(kind, answers));
+  }
+
+  FakeBroker(Map<ApiKeys, Callable<ApiMessage>> answers) throws IOException {
     this.answers = answers;
     server = new ServerSocket(0, 10, InetAddress.getByName("127.0.0.1"));
     Thread.ofPlatform().daemon().start(this::acceptAll);
@@ -45,6 +52,10 @@ final class FakeBroker implements AutoCloseable {
 
   KafkaSettings settings() {
     return new KafkaSettings("127.0.0.1:" + server.getLocalPort(), "baton", new Properties());
+  }
+
+  Node node() {
+    return new Node(0, "127.0.0.1", server.getLocalPort());
   }
 
   private void acceptAll() {
@@ -75,7 +86,10 @@ final class FakeBroker implements AutoCloseable {
                 RequestUtils.serialize(
                     header.data(), header.headerVersion(), body, request.apiVersion()));
         out.writeInt(bytes.length);
-        out.write(bytes);
+        for (int sent = 0; sent < bytes.length; sent += 1024) {
+          Thread.sleep(sent > 0 ? millisPerKilobyte : 0);
+          out.write(bytes, sent, Math.min(1024, bytes.length - sent));
+        }
       }
     } catch (IOException closed) {
       // The client has gone.
@@ -100,8 +114,8 @@ final class FakeBroker implements AutoCloseable {
               .setApiKeys(ApiVersionsResponse.filterApis(ListenerType.BROKER, false, false));
       case METADATA -> metadata(port);
       default -> {
-        assertThat(request.apiKey()).isEqualTo(kind);
-        yield answers.call();
+        assertThat(answers).containsKey(request.apiKey());
+        yield answers.get(request.apiKey()).call();
       }
     };
   }

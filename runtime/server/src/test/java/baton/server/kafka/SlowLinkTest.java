@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.port.LogUnavailable;
 import baton.server.kafka.KafkaReader.FetchTimeout;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -42,13 +49,44 @@ class SlowLinkTest {
     }
   }
 
+  @Test
+  void aReadOfASpoolTakesAsLongAsItsBytesKeepComing() throws Exception {
+    byte[] large = new byte[300 << 10];
+    Iterator<Long> firstAndEnd = List.of(0L, 1L).iterator();
+    Map<ApiKeys, Callable<ApiMessage>> answers =
+        Map.of(
+            ApiKeys.LIST_OFFSETS, () -> offset(firstAndEnd.next()),
+            ApiKeys.FETCH, () -> fetchOf(large));
+    try (FakeBroker broker = new FakeBroker(answers);
+        KafkaSpool spool =
+            new KafkaSpool(
+                broker.settings(), () -> new KafkaSpool.Place(broker.node(), "baton"), () -> {})) {
+      broker.millisPerKilobyte = 10;
+      List<byte[]> records = new ArrayList<>();
+
+      spool.visitFrom(0, entry -> records.add(entry.bytes()), _ -> {});
+
+      assertThat(records).containsExactly(large);
+    }
+  }
+
+  private static ApiMessage offset(long offset) {
+    var found = new ListOffsetsPartitionResponse().setOffset(offset);
+    var topic = new ListOffsetsTopicResponse().setName("baton").setPartitions(List.of(found));
+    return new ListOffsetsResponseData().setTopics(List.of(topic));
+  }
+
   private ApiMessage slowFetch() throws InterruptedException {
     firstReadHasFailed.await();
     Thread.sleep(FetchTimeout.USUAL.requestMillis + 300);
+    return fetchOf(RECORD);
+  }
+
+  private static ApiMessage fetchOf(byte[] record) {
     var stream =
         new PartitionData()
             .setHighWatermark(1)
-            .setRecords(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(RECORD)));
+            .setRecords(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(record)));
     var topic = new FetchableTopicResponse().setTopic("baton").setPartitions(List.of(stream));
     return new FetchResponseData().setResponses(List.of(topic));
   }

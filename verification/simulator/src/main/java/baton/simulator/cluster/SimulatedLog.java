@@ -66,6 +66,9 @@ final class SimulatedLog {
   /** The streams that can be read, and take no append. */
   IntPredicate refusesAppends = _ -> false;
 
+  /** The streams whose trims take effect and then time out, as when a replica cannot follow. */
+  IntPredicate confirmsNoTrim = _ -> false;
+
   /** A larger append times out, as on a slow link. */
   long maxAppendBytes = Long.MAX_VALUE;
 
@@ -426,6 +429,9 @@ final class SimulatedLog {
             Streams.isRestored(stream) ? "log_trims_of_deltas" : "log_trims_of_input", 1);
         starts[stream] = beforeOffset - kept;
         trimObserver.run();
+      }
+      if (confirmsNoTrim.test(stream)) {
+        throw timeout();
       }
     }
 

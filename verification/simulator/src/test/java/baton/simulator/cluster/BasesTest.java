@@ -8,6 +8,7 @@ import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.state.Change;
 import baton.engine.state.Partitioner;
@@ -89,8 +90,8 @@ class BasesTest {
 
   /** The keys do not compress, and are nearly all of the state. */
   @ParameterizedTest
-  @CsvSource({"1000000, 2", "200, 8"})
-  void theLogStaysWithinAMultipleOfTheState(int keyCount, int maxRatio) {
+  @CsvSource({"1000000, 2, false", "200, 8, false", "200, 8, true"})
+  void theLogStaysWithinAMultipleOfTheState(int keyCount, int maxRatio, boolean hasACutReplica) {
     Settings settings =
         Settings.DEFAULT.with("minBytesBetweenBases", 4_096).with("trimMillis", 100);
     SimulatedCluster cluster =
@@ -101,6 +102,7 @@ class BasesTest {
     assertThat(eventLoop.runUntil(cluster::isWhole, 5 * SECOND)).isTrue();
     BitSet all = new BitSet();
     all.set(0, Partitions.COUNT);
+    cluster.log.confirmsNoTrim = stream -> hasACutReplica && stream == Streams.CONTROL;
 
     for (int i = 0; i < 3_000; i++) {
       post(machine, i, i % keyCount);

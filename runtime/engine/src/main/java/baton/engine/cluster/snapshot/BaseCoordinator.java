@@ -109,6 +109,9 @@ final class BaseCoordinator {
     base = interrupted.orElse(null);
     isInterrupted = interrupted.isPresent();
     layerStartedAt = clock.now();
+    // An alert needs these from the start.
+    Stream.of("snapshots_during_bases", "base_committed", "layers_committed")
+        .forEach(counter -> telemetry.count(counter, 0));
   }
 
   Optional<UnfinishedBase> unfinished() {
@@ -162,6 +165,7 @@ final class BaseCoordinator {
       base = null;
       layer = null;
     }
+    telemetry.count("snapshots_during_bases", base != null || layer != null ? 1 : 0);
     if (base != null || uncommitted != null) {
       return;
     }

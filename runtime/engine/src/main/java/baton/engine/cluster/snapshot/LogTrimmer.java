@@ -8,12 +8,16 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
+import java.util.stream.IntStream;
 
 /**
  * Deletes what recovery no longer needs from the log, keeping one snapshot and one base in reserve.
  * It trims input up to the snapshot before the latest, and deltas up to the base or layer before
  * the latest. Both are committed, so even a deposed leader trims safely. It never goes past the
  * oldest {@link Checkpoint}.
+ *
+ * <p>Each stream is trimmed by itself, since Kafka confirms no trim while one of its replicas
+ * cannot follow. The others have then dropped the records all the same.
  */
 final class LogTrimmer {
   private final SnapshotSettings settings;
@@ -22,9 +26,8 @@ final class LogTrimmer {
   private final Jobs jobs;
   private final Periodic turn;
   private final long[] allowed = new long[Streams.COUNT];
-  private long[] trimmed = new long[Streams.COUNT];
-  private boolean changed;
-  private boolean busy;
+  private final long[] trimmed = new long[Streams.COUNT];
+  private final boolean[] isBusy = new boolean[Streams.COUNT];
 
   LogTrimmer(
       SnapshotSettings settings, WorkerClock clock, Telemetry telemetry, Log log, Jobs jobs) {
@@ -33,6 +36,7 @@ final class LogTrimmer {
     this.log = log;
     this.jobs = jobs;
     turn = new Periodic(clock);
+    telemetry.count("trims_failed", 0); // An alert needs it from the start.
   }
 
   void committed(Snapshot previous, Snapshot latest) {
@@ -47,39 +51,35 @@ final class LogTrimmer {
             Math.min(allowed[stream], latest.checkpoints().getFirst().marks().get(stream));
       }
     }
-    changed = true;
   }
 
   void tick() {
-    if (busy || !changed || !turn.isDue(settings.trimMillis())) {
-      return;
+    if (IntStream.range(0, Streams.COUNT).anyMatch(this::isDue)
+        && turn.isDue(settings.trimMillis())) {
+      IntStream.range(0, Streams.COUNT).filter(this::isDue).forEach(this::trim);
     }
-    long[] from = trimmed;
-    long[] to = allowed.clone();
-    busy = true;
-    changed = false;
-    jobs.attempt(
-        () -> trim(from, to),
-        count -> {
-          telemetry.count("streams_trimmed", count);
-          trimmed = to;
-          busy = false;
-        },
-        () -> {
-          changed = true;
-          busy = false;
-        });
   }
 
-  /** Runs in a job. */
-  private int trim(long[] from, long[] to) {
-    int count = 0;
-    for (int stream = 0; stream < Streams.COUNT; stream++) {
-      if (to[stream] > from[stream]) {
-        log.trim(stream, to[stream]);
-        count++;
-      }
-    }
-    return count;
+  private boolean isDue(int stream) {
+    return !isBusy[stream] && allowed[stream] > trimmed[stream];
+  }
+
+  private void trim(int stream) {
+    long beforeOffset = allowed[stream];
+    isBusy[stream] = true;
+    jobs.attempt(
+        () -> {
+          log.trim(stream, beforeOffset);
+          return beforeOffset;
+        },
+        _ -> {
+          telemetry.count("streams_trimmed", 1);
+          trimmed[stream] = beforeOffset;
+          isBusy[stream] = false;
+        },
+        () -> {
+          telemetry.count("trims_failed", 1);
+          isBusy[stream] = false;
+        });
   }
 }
