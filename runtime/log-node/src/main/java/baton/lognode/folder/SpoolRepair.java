@@ -62,10 +62,11 @@ public final class SpoolRepair {
   }
 
   private boolean isSound() throws IOException {
-    if (segments.isEmpty() || segments.getFirst().baseOffset() > trimmedOffset) {
+    // With no file it may only just have been made. The start will doubt it all the same.
+    long endOffset = segments.isEmpty() ? 0 : segments.getFirst().baseOffset();
+    if (endOffset > trimmedOffset) {
       return false;
     }
-    long endOffset = segments.getFirst().baseOffset();
     for (Segment segment : segments) {
       Segment.Verdict verdict = segment.check();
       if (verdict.damaged() || segment.baseOffset() != endOffset) {
