@@ -10,6 +10,7 @@ import baton.review.differential.MisplacedKeys;
 import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.CodeGraph;
 import baton.review.upgrade.CollectionComparators;
+import baton.review.upgrade.DeclaredMigration;
 import baton.review.upgrade.DeployChanges;
 import baton.review.upgrade.FieldRetirement;
 import baton.review.upgrade.FieldUses;
@@ -21,6 +22,8 @@ import baton.review.upgrade.KotlinClasses;
 import baton.review.upgrade.LargeInitialValues;
 import baton.review.upgrade.LastDeploy;
 import baton.review.upgrade.Literals;
+import baton.review.upgrade.MeaningChange;
+import baton.review.upgrade.MigrationHistory;
 import baton.review.upgrade.MoveNumbers;
 import baton.review.upgrade.Reversibility;
 import baton.review.upgrade.Review;
@@ -106,7 +109,10 @@ public final class Compatibility {
     } else if (isMigrating(present.codecs().dictionary(), everStored)) {
       return refusal(Review.STILL_MIGRATING, newJar);
     }
-    KeptRuns runs = new KeptRuns(presentJar, present, newJar, everStored, kindsInUse, consent);
+    Version presentVersion = versionOf(present);
+    List<MeaningChange> meanings = MeaningChange.between(presentVersion, versionOf(compiled));
+    KeptRuns runs =
+        new KeptRuns(presentJar, present, newJar, everStored, kindsInUse, meanings, consent);
     if (!runs.obstaclesToLinking().isEmpty()) {
       return new Review(List.of(), runs.obstaclesToLinking(), newJar, SearchPlan.NONE);
     }
@@ -116,7 +122,6 @@ public final class Compatibility {
       compiled = CompiledProgram.load(unpacked, false);
     }
     RetiredFields retired = FieldRetirement.after(present.codecs(), compiled.codecs());
-    Version presentVersion = versionOf(present);
     TypeDictionary dictionary =
         present.codecs().withValueRecordsMarked(runs.dictionary(), presentVersion.code().unmade());
     dictionary =
@@ -173,6 +178,10 @@ public final class Compatibility {
             .toBytes());
     added.put(StoredSchema.RESOURCE, metered(next, upgrade::nextSchema).toBytes());
     added.put(SearchPlan.RESOURCE, search.toBytes());
+    MigrationHistory history =
+        new MigrationHistory(
+            present.resource(MigrationHistory.RESOURCE), presentVersion, nextVersion);
+    added.put(MigrationHistory.RESOURCE, history.toBytes());
     // An outdated jar cannot come back in any case, and cannot be reviewed as the next version.
     List<String> warnings =
         obstacles.isEmpty() && !present.isOfEarlierCompiler()
@@ -182,6 +191,8 @@ public final class Compatibility {
         Stream.of(
                 runs.obstacles(deployOf(present)),
                 MoveNumbers.obstacles(presentVersion, nextVersion),
+                // An earlier compiler has not described the running code's migrations.
+                present.isOfEarlierCompiler() ? List.<String>of() : history.obstacles(storedKinds),
                 obstacles,
                 hashes.obstacles(),
                 binarySearches,
@@ -279,6 +290,7 @@ public final class Compatibility {
         new KotlinClasses(program.resource(Jars.INPUT)),
         Literals.fromBytes(program.resource(Literals.RESOURCE)),
         FieldUses.fromBytes(program.resource(FieldUses.RESOURCE)),
-        StoredSchema.fromBytes(program.resource(StoredSchema.RESOURCE)));
+        StoredSchema.fromBytes(program.resource(StoredSchema.RESOURCE)),
+        DeclaredMigration.fromBytes(program.resource(DeclaredMigration.RESOURCE)));
   }
 }

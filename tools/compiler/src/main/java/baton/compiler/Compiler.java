@@ -60,6 +60,7 @@ import baton.compiler.split.Splitter;
 import baton.compiler.state.ArrayBarriers;
 import baton.compiler.state.FieldBarriers;
 import baton.compiler.state.FieldInitialisers;
+import baton.compiler.state.FindMigrations;
 import baton.compiler.state.GenerateCodecs;
 import baton.compiler.state.KeepEnclosingEntities;
 import baton.compiler.state.MigrationMethods;
@@ -73,6 +74,7 @@ import baton.compiler.values.SureCompareAndSets;
 import baton.compiler.values.TrackCloneSources;
 import baton.review.upgrade.CodeGraph;
 import baton.review.upgrade.CollectionComparators;
+import baton.review.upgrade.DeclaredMigration;
 import baton.review.upgrade.FieldUses;
 import baton.review.upgrade.IndexUse;
 import baton.review.upgrade.Literals;
@@ -217,7 +219,7 @@ public final class Compiler {
   }
 
   private Result runStages() {
-
+    List<DeclaredMigration> migrations = FindMigrations.of(application);
     LowerRuns.Lowered runs = LowerRuns.run(application, diagnostics);
 
     Literals literals = FindLiterals.of(application);
@@ -267,7 +269,7 @@ public final class Compiler {
     resources.put(CodeGraph.RESOURCE, graph.graph().toBytes());
     resources.put(StoredCode.RESOURCE, storedCode.toBytes());
     resources.put(IndexUse.RESOURCE, IndexUse.toBytes(indexUses));
-
+    resources.put(DeclaredMigration.RESOURCE, DeclaredMigration.toBytes(migrations));
     resources.put(Literals.RESOURCE, literals.toBytes());
     resources.put(FieldUses.RESOURCE, fieldUses.toBytes());
     resources.put(CollectionComparators.RESOURCE, comparators.toBytes());

@@ -52,6 +52,7 @@ final class ConstantChanges {
   private final KotlinChanges kotlin;
   private final StoredTypes stored;
   private final boolean comparesProperties;
+  private final boolean runsMigrations;
   private final Map<Object, List<String>> oldNames;
   private final Map<Object, List<String>> newNames;
   private final Deque<Pair> open = new ArrayDeque<>();
@@ -61,7 +62,7 @@ final class ConstantChanges {
 
   ConstantChanges(
       ClassMapping mapping, CodeChanges code, KotlinChanges kotlin, StoredTypes stored) {
-    this(mapping, code, kotlin, stored, true);
+    this(mapping, code, kotlin, stored, true, false);
   }
 
   private ConstantChanges(
@@ -69,7 +70,9 @@ final class ConstantChanges {
       CodeChanges code,
       KotlinChanges kotlin,
       StoredTypes stored,
-      boolean comparesProperties) {
+      boolean comparesProperties,
+      boolean runsMigrations) {
+    this.runsMigrations = runsMigrations;
     this.comparesProperties = comparesProperties;
     this.mapping = mapping;
     this.code = code;
@@ -84,7 +87,12 @@ final class ConstantChanges {
    * static of its own, which counts only if that code reads it too.
    */
   ConstantChanges forCode() {
-    return new ConstantChanges(mapping, code, kotlin, stored, false);
+    return new ConstantChanges(mapping, code, kotlin, stored, false, false);
+  }
+
+  /** Compares each old constant as its class's migration would leave it. */
+  ConstantChanges asMigrated() {
+    return new ConstantChanges(mapping, code, kotlin, stored, true, true);
   }
 
   List<String> obstacles(DroppedValues dropped) {
@@ -177,7 +185,12 @@ final class ConstantChanges {
               was instanceof Enum<?> constant ? nameOf(constant) : name,
               was instanceof Enum ? "" : " in a class that the code still uses");
     }
-    if (!SingletonProperties.of(was, kotlin).isEmpty()) {
+    if (now.getClass() == mapping.successor(was.getClass())
+        && mapping.isOld(was.getClass())
+        && migrationOf(was.getClass()) != null) {
+      return "The constant %s is not what its class's migration makes of the old one, and the stored objects that hold it would change with it. Give it those values, and add another constant for new ones."
+          .formatted(name);
+    } else if (!SingletonProperties.of(was, kotlin).isEmpty()) {
       return "The constant %s has changed in its properties, and the stored objects that hold it would change with it. Leave them as they were, and add another object, or put @Renamed on a property that has a new name. Have a getter work out what you mean to edit."
           .formatted(name);
     }
@@ -253,10 +266,16 @@ final class ConstantChanges {
     Class<?> type = was.getClass();
     if (mapping.isOld(type)) {
       return code.isSameClass(type, now.getClass())
-          && pairFields(was, now)
+          && (migrationOf(type) instanceof ClassMigration change
+              ? pairMigrated(change, was, now)
+              : pairFields(was, now))
           && (!comparesProperties || pairProperties(was, now))
           && ((StoredClasses.standInBeneath(type) == null && !(was instanceof Throwable))
               || pairAll(elementsOf(was), elementsOf(now)));
+    } else if (StoredClasses.isOwn(type)) { // A migration has made it.
+      return type == now.getClass()
+          && pairEach(was, now)
+          && pairAll(elementsOf(was), elementsOf(now));
     } else if (type.isArray()
         ? mapping.successor(type) != now.getClass()
         : !jdkNameOf(was).equals(jdkNameOf(now))) {
@@ -278,6 +297,51 @@ final class ConstantChanges {
   /** An earlier compiler may have noted fewer. Then only the same class files show no change. */
   private boolean pairCaptures(List<?> was, List<?> now) {
     return now == null || was.size() == now.size() ? pairAll(was, now) : code.isSameBuild();
+  }
+
+  /** Null unless the constants of that class are to be compared as they would be migrated. */
+  private ClassMigration migrationOf(Class<?> type) {
+    ClassMigration change = runsMigrations ? new ClassMigration(type, kotlin) : null;
+    return change != null && change.exists() ? change : null;
+  }
+
+  /**
+   * A migration that only adds fields takes nothing away, so the constant may have its own values
+   * for those. After any other, all of the result must be like the new constant.
+   */
+  private boolean pairMigrated(ClassMigration change, Object was, Object now) {
+    MigratedConstants migration = new MigratedConstants(mapping, change, was, now);
+    if (!(migration.result().orElse(null) instanceof Object result)) {
+      return false;
+    }
+    Map<String, Field> newFields = StoredClasses.fieldsOf(change.successor);
+    boolean onlyAdds = true;
+    for (Map.Entry<String, Field> old : change.oldFields.entrySet()) {
+      Field kept = newFields.get(change.keptAs.get(old.getKey()));
+      if (kept == null) {
+        onlyAdds &= !change.takes(old.getKey());
+      } else if (migration.borrows(old.getKey())) {
+        onlyAdds &= StoredClasses.read(kept, result) == StoredClasses.read(kept, now);
+        if (!pairValues(old.getValue(), was, kept, now)) {
+          return false;
+        }
+      } else {
+        Object value = widened(StoredClasses.read(old.getValue(), was), old.getValue(), kept);
+        onlyAdds &= Objects.equals(value, StoredClasses.read(kept, result));
+      }
+    }
+    return onlyAdds ? pairFields(was, now) : pairEach(result, now);
+  }
+
+  /** For two objects of one class. */
+  private boolean pairEach(Object first, Object second) {
+    StoredClasses.fieldsOf(first.getClass())
+        .values()
+        .forEach(
+            field ->
+                open.add(
+                    new Pair(StoredClasses.read(field, first), StoredClasses.read(field, second))));
+    return true;
   }
 
   /** A new field takes nothing away. One that is gone does, unless the deploy says it drops it. */

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Lists what a deploy changes, from the version that runs to the next. It objects to each loss of
@@ -121,19 +122,27 @@ public final class DeployChanges {
     }
   }
 
-  /** A retry that gives its arguments by position would still fit, and mean something else. */
+  /** A call that gives its arguments by position may still fit, and then must mean the same. */
   private void checkOrder(Endpoint was, Endpoint now) {
     List<String> oldNames = was.parameters().stream().map(Member::name).toList();
     List<String> newNames = now.parameters().stream().map(Member::name).toList();
-    if (oldNames.size() == newNames.size()
-        && oldNames.stream()
+    int longestCall = Math.min(oldNames.size(), newNames.size());
+    if (longestCall >= Math.max(shortestCallOf(was), shortestCallOf(now))
+        && IntStream.range(0, longestCall)
+            .filter(place -> !oldNames.get(place).equals(newNames.get(place)))
             .anyMatch(
-                name ->
-                    newNames.contains(name) && newNames.indexOf(name) != oldNames.indexOf(name))) {
+                place ->
+                    newNames.contains(oldNames.get(place))
+                        || oldNames.contains(newNames.get(place)))) {
       obstacles.add(
-          "The parameters of %s have changed places, so a call that is retried across the deploy could run with another meaning. Keep their order, or give the workflow another name."
+          "The parameters of %s have changed places, so a call that fitted the old ones, such as a retry, could run with another meaning. Keep their order and add new ones at the end, or give the workflow another name."
               .formatted(nameOfWorkflow(was)));
     }
+  }
+
+  /** A call may leave out the optional parameters at the end. */
+  private static int shortestCallOf(Endpoint workflow) {
+    return (int) workflow.parameters().reversed().stream().dropWhile(Member::isOptional).count();
   }
 
   private static Map<String, String> signaturesOf(Catalogue catalogue) {

@@ -44,7 +44,7 @@ record EnumChanges(ClassMapping mapping) {
         && StoredClasses.versionOf(successor) > StoredClasses.versionOf(type);
   }
 
-  private List<Class<?>> changedEnums() {
+  List<Class<?>> changedEnums() {
     return mapping.old().classes().stream()
         .filter(
             type ->

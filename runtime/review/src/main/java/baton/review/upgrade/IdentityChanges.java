@@ -22,7 +22,6 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,7 +41,7 @@ import java.util.stream.Stream;
  * between two.
  */
 public final class IdentityChanges {
-  /** Bounds what a search keeps of the copies that it has seen. */
+  /** Bounds the constant collections that it goes through. */
   private static final int MOST_PARTS = 1_000_000;
 
   private final CodecTable next;
@@ -57,10 +56,7 @@ public final class IdentityChanges {
   private final Set<Class<?>> newlyChangeable = new HashSet<>();
   private final Set<List<Object>> contentsOfConstants;
 
-  /** By the contents of each copy that the search has seen, the entity that holds it. */
-  private final Map<List<Object>, String> holders = new HashMap<>();
-
-  private int partCount;
+  private final SeenCopies seenCopies = new SeenCopies();
 
   public IdentityChanges(CodecTable old, CodecTable next) {
     this.next = next;
@@ -101,7 +97,7 @@ public final class IdentityChanges {
         name -> consent.allowsDropping(consentFor(next.classNamed(name))));
   }
 
-  private static String consentFor(Class<?> successor) {
+  static String consentFor(Class<?> successor) {
     return DeployChanges.nameFor(successor, "objectIdentity");
   }
 
@@ -295,20 +291,9 @@ public final class IdentityChanges {
                         nameOf(copy.getClass()), typeName, key, consentFor(copy.getClass())));
   }
 
-  /**
-   * Whether another entity may hold the same record. That does no harm if the copy is frozen, since
-   * a change then aborts. And it cannot be so if a part belongs to this entity alone. A copy that
-   * there is no room to remember may lie anywhere.
-   */
+  /** That does no harm if the copy is frozen, since a change then aborts. */
   private boolean mayLieElsewhere(Object copy, List<Object> content, String entity) {
-    if (MarkWord.isFrozen(MarkWord.of(copy))
-        || content.stream().anyMatch(MarkWord.Key.class::isInstance)) {
-      return false;
-    } else if (holders.putIfAbsent(content, entity) instanceof String first) {
-      return !first.equals(entity);
-    }
-    partCount += content.size();
-    return partCount > MOST_PARTS;
+    return !MarkWord.isFrozen(MarkWord.of(copy)) && seenCopies.mayLieElsewhere(content, entity);
   }
 
   private List<Object> contentOf(Object value) {

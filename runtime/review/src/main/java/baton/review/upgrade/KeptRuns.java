@@ -34,6 +34,7 @@ public final class KeptRuns {
   private final StoredTypes stored;
   private final BitSet storedKinds;
   private final Supplier<BitSet> kindsInUse;
+  private final List<MeaningChange> changes;
   private final AcceptedLosses consent;
 
   /** The stored classes of the code that waits, which the given jar lacks. */
@@ -53,10 +54,12 @@ public final class KeptRuns {
       byte[] newJar,
       BitSet storedKinds,
       Supplier<BitSet> kindsInUse,
+      List<MeaningChange> changes,
       AcceptedLosses consent) {
     this.present = present;
     this.storedKinds = storedKinds;
     this.kindsInUse = kindsInUse;
+    this.changes = changes;
     this.consent = consent;
     stored = new StoredTypes(present.codecs(), storedKinds);
     next = new JarLoader(newJar);
@@ -112,7 +115,7 @@ public final class KeptRuns {
                 .findFirst()
                 .orElseThrow(
                     () -> new IllegalStateException("Baton's compiler is not on the class path."))
-                .link(presentJar, newJar, names, consent);
+                .link(presentJar, newJar, names, changes, consent);
     if (!classes.isEmpty() && linked.jar() != null) {
       next = new JarLoader(linked.jar());
     }
@@ -210,8 +213,16 @@ public final class KeptRuns {
 
   /** Whether the linked code has a migration for a wait at which runs may be stored. */
   public boolean movesAny(CodecTable linkedCode) {
-    return needed.stream()
-        .anyMatch(type -> HiddenRun.isMovedWait(linkedCode.classNamed(type.getName())));
+    return missing.stream().anyMatch(type -> isMovedBy(linkedCode, type));
+  }
+
+  /**
+   * A wait that is empty now may gain a run until the switch. Only one that the running code moves
+   * cannot, since a run leaves that as it arrives.
+   */
+  private boolean isMovedBy(CodecTable linkedCode, Class<?> type) {
+    return HiddenRun.isMovedWait(linkedCode.classNamed(type.getName()))
+        && (needed.contains(type) || !HiddenRun.isMovedWait(type));
   }
 
   /**
@@ -229,7 +240,7 @@ public final class KeptRuns {
     if (movesAny(linkedCode)) {
       searched.add(new Ref(CodeGraph.Kind.CODE, HiddenRun.WAIT_CLASS));
     }
-    return new SearchPlan(kinds, searched, plan.escapedOrders(), plan.formerSenders());
+    return plan.with(kinds, searched);
   }
 
   /** The last deploy may be repeated, so a wait that it has dropped counts as known. */
@@ -276,10 +287,10 @@ public final class KeptRuns {
         if (isDroppedByFlag(type)) {
           sentences.add(
               "Drops the wait %s, and cancels every run that is stored there.".formatted(wait));
-        } else if (HiddenRun.isMovedWait(reviewed.classNamed(type.getName()))) {
+        } else if (isMovedBy(reviewed, type)) {
           sentences.add(
               "Moves the runs at %s from version %s to the new code.".formatted(wait, version));
-        } else if (missing.contains(type)) {
+        } else if (missing.contains(type) && !isAbsent(type)) {
           sentences.add(
               "Keeps version %s of %s.run() if any run waits in it."
                   .formatted(version, wait.run()));

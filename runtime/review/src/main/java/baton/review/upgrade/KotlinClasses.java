@@ -64,6 +64,14 @@ public final class KotlinClasses {
     return ClassFile.of().parse(classFileOf(type.getName()));
   }
 
+  /** Whether the class or a superclass was written with an {@code equals}. */
+  boolean declaresEquals(Class<?> type) {
+    return classFileOf(type.getName()) != null
+        && (classModelOf(type).methods().stream()
+                .anyMatch(method -> method.methodName().equalsString("equals"))
+            || declaresEquals(type.getSuperclass()));
+  }
+
   /** The names of the parameters of Kotlin's primary constructor, or null if there is none. */
   List<String> primaryParametersOf(Class<?> type) {
     return named(type.getName()).stream()

@@ -34,13 +34,18 @@ public final class MoveNumbers {
                 if (!running.getOrDefault(run, List.of()).contains(move)
                     && move.number() <= highestNumberOf(run, present)) {
                   obstacles.add(
-                      "The migration of %s from \"%s\" is new, but the number %d has been passed already, so it would not move the runs that began since. Give it the number %d, which moves them all, or delete it."
+                      "The migration of %s from \"%s\" is new, but the number %d has been passed already, so it would not move the runs that began since. Give it the number %d only if it is right for every run that waits there, even one that it moved before a rollback, or delete it."
                           .formatted(
                               run, move.from(), move.number(), highestNumberOf(run, present) + 1));
                 }
               }
             });
     return obstacles;
+  }
+
+  /** The lowest number that a new migration of those runs can have. */
+  static int nextNumberOf(String run, Version present) {
+    return Math.max(1, highestNumberOf(run, present)) + 1;
   }
 
   private static int highestNumberOf(String run, Version present) {

@@ -18,10 +18,12 @@ public interface RunLinker {
    * @param storedClasses the binary names of the present jar's classes whose code is to be kept:
    *     those of waits, and of the lambdas and anonymous classes in the code that waits. With each
    *     is the number of the last migration that is not for it.
+   * @param changes those that the next version brings
    */
   Linked link(
       byte[] presentJar,
       byte[] nextJar,
       SortedMap<String, Integer> storedClasses,
+      List<MeaningChange> changes,
       AcceptedLosses consent);
 }

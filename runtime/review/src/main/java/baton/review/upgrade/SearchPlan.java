@@ -28,30 +28,50 @@ import java.util.TreeSet;
  *     OrderProbe}, and with {@link CodeGraph#EQUALITY} those for the {@link EqualityProbe}
  * @param formerSenders the entity classes that stop being senders, and so must have no effect
  *     pending
+ * @param heldValues the refusals of {@link HeldValues}, by the kinds that no entity may hold
+ * @param migratedCopies the next version's classes that must pass {@link MigratedCopies}
  */
 public record SearchPlan(
     SortedMap<Integer, String> droppedKinds,
     List<Ref> changedCallbacks,
     Set<String> escapedOrders,
-    Set<String> formerSenders) {
+    Set<String> formerSenders,
+    SortedMap<Integer, String> heldValues,
+    Set<String> migratedCopies) {
   /** A deploy adds this to the jar that it logs. */
   public static final String RESOURCE = "META-INF/baton/search-plan";
 
   public static final SearchPlan NONE =
       new SearchPlan(Collections.emptySortedMap(), List.of(), Set.of());
 
-  /** In the place of a kind's number, it marks the name of a former sender. */
-  private static final int NO_KIND = Integer.MAX_VALUE - 1;
+  // In the place of a kind's number, these say what else follows.
+  private static final int FORMER_SENDER = Integer.MAX_VALUE - 1;
+  private static final int HELD_VALUES = Integer.MAX_VALUE - 2;
+  private static final int MIGRATED_COPIES = Integer.MAX_VALUE - 3;
 
   public SearchPlan(
       SortedMap<Integer, String> droppedKinds,
       List<Ref> changedCallbacks,
       Set<String> escapedOrders) {
-    this(droppedKinds, changedCallbacks, escapedOrders, Set.of());
+    this(
+        droppedKinds,
+        changedCallbacks,
+        escapedOrders,
+        Set.of(),
+        Collections.emptySortedMap(),
+        Set.of());
+  }
+
+  SearchPlan with(SortedMap<Integer, String> kinds, List<Ref> callbacks) {
+    return new SearchPlan(
+        kinds, callbacks, escapedOrders, formerSenders, heldValues, migratedCopies);
   }
 
   public boolean isEmpty() {
-    return droppedKinds.isEmpty() && changedCallbacks.isEmpty() && formerSenders.isEmpty();
+    return droppedKinds.isEmpty()
+        && changedCallbacks.isEmpty()
+        && formerSenders.isEmpty()
+        && heldValues.isEmpty();
   }
 
   /** Null stands for a jar that no deploy has added to. */
@@ -64,15 +84,19 @@ public record SearchPlan(
     List<Ref> changedCallbacks = CodeGraph.read(in);
     Set<String> escapedOrders = CodeGraph.readNames(in);
     Set<String> formerSenders = new TreeSet<>();
+    SortedMap<Integer, String> heldValues = new TreeMap<>();
+    Set<String> migratedCopies = new TreeSet<>();
     while (in.hasMore()) {
       int kind = in.readBelow(Integer.MAX_VALUE);
-      if (kind == NO_KIND) {
-        formerSenders.add(in.readString());
-      } else {
-        kinds.put(kind, in.readString());
+      switch (kind) {
+        case FORMER_SENDER -> formerSenders.add(in.readString());
+        case HELD_VALUES -> heldValues.put(in.readBelow(Integer.MAX_VALUE), in.readString());
+        case MIGRATED_COPIES -> migratedCopies.add(in.readString());
+        default -> kinds.put(kind, in.readString());
       }
     }
-    return new SearchPlan(kinds, changedCallbacks, escapedOrders, formerSenders);
+    return new SearchPlan(
+        kinds, changedCallbacks, escapedOrders, formerSenders, heldValues, migratedCopies);
   }
 
   public byte[] toBytes() {
@@ -80,12 +104,25 @@ public record SearchPlan(
     CodeGraph.write(out, changedCallbacks);
     CodeGraph.writeNames(out, escapedOrders);
     droppedKinds.forEach((kind, name) -> out.writeUnsigned(kind).writeString(name));
-    formerSenders.forEach(name -> out.writeUnsigned(NO_KIND).writeString(name));
+    formerSenders.forEach(name -> out.writeUnsigned(FORMER_SENDER).writeString(name));
+    heldValues.forEach(
+        (kind, why) -> out.writeUnsigned(HELD_VALUES).writeUnsigned(kind).writeString(why));
+    migratedCopies.forEach(name -> out.writeUnsigned(MIGRATED_COPIES).writeString(name));
     return out.toByteArray();
   }
 
-  /** The obstacle, as a sentence, if a dropped kind is among those that an entity still uses. */
+  /** The obstacle, as a sentence, if a refused kind is among those that an entity still uses. */
   public Optional<String> obstacleIn(String entity, BitSet liveKinds) {
+    return droppedKindIn(entity, liveKinds)
+        .or(
+            () ->
+                heldValues.entrySet().stream()
+                    .filter(kind -> liveKinds.get(kind.getKey()))
+                    .findFirst()
+                    .map(kind -> entity + " " + kind.getValue()));
+  }
+
+  private Optional<String> droppedKindIn(String entity, BitSet liveKinds) {
     return droppedKinds.entrySet().stream()
         .filter(kind -> liveKinds.get(kind.getKey()))
         .findFirst()

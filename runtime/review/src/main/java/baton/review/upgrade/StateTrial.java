@@ -25,7 +25,7 @@ public final class StateTrial implements Program.StateCheck {
     if (!plan.formerSenders().isEmpty()) {
       checks.add(this::pendingEffectIn);
     }
-    if (!plan.droppedKinds().isEmpty()) {
+    if (!plan.droppedKinds().isEmpty() || !plan.heldValues().isEmpty()) {
       Program.KindReader reader = next.newLiveKindReader();
       checks.add(
           (typeName, key, state) ->

@@ -1,6 +1,7 @@
 package baton.review.upgrade;
 
 import baton.abi.codec.SupersededForm;
+import baton.abi.jar.Jars;
 import baton.abi.run.CompiledProgram;
 import baton.abi.run.Sandbox;
 import baton.steps.program.Program;
@@ -16,13 +17,18 @@ public final class StoredFormCheck implements Program.StateCheck {
   private final KeyCheck keys;
   private final EndedCaches caches;
   private final IdentityChanges identities;
+  private final MigratedCopies copies;
   private final LargeInitialValues large;
 
   /** The next program is the one that a review gave. */
   public StoredFormCheck(Program present, Program next) {
     was = ((CompiledProgram) present).newSandbox();
     now = ((CompiledProgram) next).newSandbox();
-    keys = new KeyCheck(was, now, SearchPlan.fromBytes(next.resource(SearchPlan.RESOURCE)));
+    SearchPlan plan = SearchPlan.fromBytes(next.resource(SearchPlan.RESOURCE));
+    keys = new KeyCheck(was, now, plan);
+    copies =
+        new MigratedCopies(
+            was, now, plan.migratedCopies(), new KotlinClasses(next.resource(Jars.INPUT)));
     caches = new EndedCaches(was.codecs(), now.codecs());
     identities = new IdentityChanges(was.codecs(), now.codecs());
     large = LargeInitialValues.fromBytes(next.resource(LargeInitialValues.RESOURCE));
@@ -43,6 +49,7 @@ public final class StoredFormCheck implements Program.StateCheck {
         .or(() -> MigrationTrial.obstacleIn(now, typeName, key, state))
         .or(() -> keys.obstacleIn(typeName, key, state))
         .or(() -> caches.obstacleIn(was, now, typeName, key, state))
-        .or(() -> identities.obstacleIn(now, typeName, key, state));
+        .or(() -> identities.obstacleIn(now, typeName, key, state))
+        .or(() -> copies.obstacleIn(typeName, key, state));
   }
 }

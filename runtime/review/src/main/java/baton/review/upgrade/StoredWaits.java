@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What a review knows of the classes that are stored at waits. */
-final class StoredWaits {
+public final class StoredWaits {
   private StoredWaits() {}
 
   static boolean isWait(Class<?> type) {
@@ -29,6 +29,31 @@ final class StoredWaits {
 
   static WaitName nameOf(Class<?> wait) {
     return WaitName.ofClass(wait.getName()).orElseThrow();
+  }
+
+  /**
+   * The sentences that end a refusal because of the runs at a wait.
+   *
+   * @param variables as the parameters of a method, or null if no move can be offered
+   */
+  public static String waysOut(WaitName wait, int moveNumber, String variables) {
+    String move =
+        """
+         Or move the runs to a wait of the new code, by completing this in %s, or the same in Kotlin:
+          @Migration(value = %d, from = "%s", to = "%3$s")
+          private void moveFrom%s(%s) {
+            throw new UnsupportedOperationException("Assign each value to a field, or return a record of the new wait's variables");
+          }
+        """
+            .formatted(
+                wait.run(),
+                moveNumber,
+                wait.name(),
+                WaitName.classSuffixOf(wait.name(), RunVersions.UNMARKED)
+                    .substring("$Wait".length()),
+                variables);
+    return "%s To cancel them by force, deploy with --drop-wait %s."
+        .formatted(variables == null ? "" : move, wait);
   }
 
   /** Such as {@code the variable hold at Reservation.card}. */

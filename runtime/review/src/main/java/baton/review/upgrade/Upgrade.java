@@ -171,7 +171,7 @@ public final class Upgrade {
         .filter(StoredWaits::isWait)
         .forEach(wait -> StoredWaits.obstacleAt(wait, mapping).ifPresent(obstacles::add));
     stored.classNames().forEach(this::checkOldName);
-    obstacles.addAll(constantChanges().obstacles(dropped));
+    obstacles.addAll(constantChanges().asMigrated().obstacles(dropped));
     checkLayouts();
     checkUses(Set.of());
     checkSchema();
@@ -290,7 +290,13 @@ public final class Upgrade {
                 revived)
             .flatMap(List::stream)
             .toList();
-    return new SearchPlan(names, searched, orders, formerSenders());
+    return new SearchPlan(
+        names,
+        searched,
+        orders,
+        formerSenders(),
+        new HeldValues(old, nextVersion, storedKinds, consent).refusalsByKind(),
+        MigratedCopies.classesAmong(migrations.values(), old.codecs(), consent));
   }
 
   private Set<String> formerSenders() {

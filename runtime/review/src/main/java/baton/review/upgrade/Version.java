@@ -21,4 +21,5 @@ public record Version(
     KotlinClasses kotlin,
     Literals literals,
     FieldUses fieldUses,
-    StoredSchema schema) {}
+    StoredSchema schema,
+    List<DeclaredMigration> migrations) {}

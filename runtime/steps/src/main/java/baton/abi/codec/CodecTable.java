@@ -496,6 +496,11 @@ public final class CodecTable {
         || (Entity.class.isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers()));
   }
 
+  /** An object of one of the application's classes, for which no constructor has run. */
+  public Object blankOf(Class<?> type) {
+    return ((ClassCodec) byClass.get(type)).prototype().batonBlank(Blank.PLAIN);
+  }
+
   /** Whether objects of this class have an identity, but some may have been stored without one. */
   public boolean mayLackIdentity(Class<?> type) {
     return byClass.get(type) instanceof TypeCodec codec && codec.mayLackIdentity;

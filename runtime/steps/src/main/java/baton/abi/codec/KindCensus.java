@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Notes which classes, constants and collections one stored form holds outside its dropped fields,
@@ -34,15 +35,20 @@ public final class KindCensus {
   private final Map<String, Object> values = new LinkedHashMap<>();
   private final Map<String, Object> liveValues = new LinkedHashMap<>();
   private boolean notesValues;
+  private Consumer<Object> storedObjects = _ -> {};
   private BiConsumer<String, Object> unmigrated = (_, _) -> {};
 
   private boolean sharesDroppedObject;
   boolean isInDroppedField;
 
-  /** One that also finds the {@link #liveValues}, which takes longer. */
-  public static KindCensus withValues() {
+  /**
+   * One that also finds the {@link #liveValues}, which takes longer. It shows the viewer each
+   * object with an identity as that is read.
+   */
+  public static KindCensus withValues(Consumer<Object> viewer) {
     KindCensus census = new KindCensus();
     census.notesValues = true;
+    census.storedObjects = viewer;
     return census;
   }
 
@@ -102,6 +108,9 @@ public final class KindCensus {
 
   /** A collection without identity is a constant, which the new code makes afresh. */
   void made(Object value, boolean hasIdentity, int bytesLeft) {
+    if (hasIdentity) {
+      storedObjects.accept(value);
+    }
     if (hasIdentity && (value instanceof Collection || value instanceof Map)) {
       addCollection(Integer.toString(bytesLeft), value);
     }
@@ -145,7 +154,7 @@ public final class KindCensus {
 
   /** One for a value that was written apart, to {@link #include} afterwards. */
   KindCensus forPart() {
-    return notesValues ? withValues() : new KindCensus();
+    return notesValues ? withValues(storedObjects) : new KindCensus();
   }
 
   /** Takes in what a value holds that was written apart. */

@@ -17,16 +17,28 @@ public final class OldObject {
   private final Object object;
 
   /** By name. A field that was added later, with no initialiser, has no entry. */
-  private final Map<String, Object> values;
+  final Map<String, Object> values;
 
-  /** The name of the frozen object that this is or lies in, or zero. */
-  private final long frozenName;
+  /**
+   * What the names of its new parts are made from. Zero unless it is or lies in a frozen object.
+   */
+  private long frozenName;
 
-  OldObject(ReplacedCodec layout, Object object, Map<String, Object> values, long frozenName) {
+  OldObject(ReplacedCodec layout, Object object, Map<String, Object> values, long frozenOwner) {
     this.layout = layout;
     this.object = object;
     this.values = values;
-    this.frozenName = frozenName;
+    // Jars of 0.4.0 keep this name, though it differs between copies with different layouts.
+    frozenName = frozenOwner == 0 ? 0 : MarkWord.name(frozenOwner, layout.storedTag);
+  }
+
+  boolean isFrozen() {
+    return frozenName != 0;
+  }
+
+  /** Its version sets the parts that this migration makes apart from those of earlier ones. */
+  void name(long name) {
+    frozenName = MarkWord.name(name, StoredClasses.versionOf(layout.type));
   }
 
   public Object object() {
@@ -63,13 +75,12 @@ public final class OldObject {
   public void finish(Predicate<String> isHidden, ObjLongConsumer<Object> freezing) {
     restore(isHidden);
     if (frozenName != 0) {
-      long name = MarkWord.name(frozenName, layout.storedTag);
       StoredClasses.fieldsOf(layout.type)
           .forEach(
               (key, field) ->
                   freezing.accept(
                       StoredClasses.read(field, object),
-                      MarkWord.name(name, Constants.nameOf(key))));
+                      MarkWord.name(frozenName, Constants.nameOf(key))));
     }
   }
 

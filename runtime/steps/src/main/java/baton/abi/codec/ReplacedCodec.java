@@ -70,7 +70,7 @@ final class ReplacedCodec extends ClassCodec {
     }
     for (InitialValue initial : entry.initialValues()) {
       if (wanted.contains(initial.field())) {
-        values.put(initial.field(), in.readInitialValue(initial.field(), initial.storedForm()));
+        values.put(initial.field(), in.readInitialValue(initial.firstName(), initial.storedForm()));
       } else if (added.get(initial.field()) instanceof Field field) {
         MigratingCodec.set(
             object, field, in.readUnfrozenValue(initial.field(), initial.storedForm()));

@@ -43,7 +43,23 @@ public final class TypeDictionary {
    * What a field holds in the objects that were stored before it existed. It is fixed by the deploy
    * that adds the field, so that it does not depend on when an object is next read.
    */
-  record InitialValue(String field, byte[] storedForm) {}
+  record InitialValue(String names, byte[] storedForm) {
+    /** Stands between the field's name in a replaced layout and the one that it was added under. */
+    private static final String WAS = ";";
+
+    String field() {
+      return names.split(WAS, -1)[0];
+    }
+
+    /** Frozen parts are named by this, so it must stay as the copies that were rewritten had it. */
+    String firstName() {
+      return names.substring(names.indexOf(WAS) + 1);
+    }
+
+    private InitialValue renamed(String field) {
+      return new InitialValue(field + WAS + firstName(), storedForm);
+    }
+  }
 
   /**
    * Says that a migration replaces the objects of a layout. The layout's fields then have the names
@@ -149,7 +165,7 @@ public final class TypeDictionary {
             .toList();
     List<InitialValue> values =
         all.get(number).initialValues.stream()
-            .map(value -> new InitialValue(names.getOrDefault(value.field, ""), value.storedForm))
+            .map(value -> value.renamed(names.getOrDefault(value.field(), "")))
             .toList();
     all.set(
         number,
@@ -273,7 +289,7 @@ public final class TypeDictionary {
       entry.description.write(out);
       out.writeUnsigned(entry.initialValues.size());
       entry.initialValues.forEach(
-          value -> out.writeString(value.field).writeBytes(value.storedForm));
+          value -> out.writeString(value.names).writeBytes(value.storedForm));
     }
     return out.toByteArray();
   }

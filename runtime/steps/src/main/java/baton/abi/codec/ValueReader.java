@@ -134,6 +134,9 @@ public final class ValueReader {
   public OldObjects readOldState(Entity stub, byte[] state, long mark) {
     old = new OldObjects();
     readState(stub, state, mark);
+    if (codecs.compiler.isAtLeast(CompilerRelease.V0_4_1)) {
+      old.nameFrozenObjects();
+    }
     return old;
   }
 
@@ -449,11 +452,11 @@ public final class ValueReader {
     depth--;
     if (hasIdentity) {
       seen[number] = value;
-      if (old != null) {
-        old.made(value);
-      }
     } else if (codec.mayLackIdentity) {
       noteLostIdentity(value);
+    }
+    if (old != null) {
+      old.made(value, hasIdentity, mark);
     }
     if (codec.isMarked) {
       MarkWord.set(value, mark);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Runs a program's code on private copies of its entities, with no host and no request. */
@@ -49,8 +50,9 @@ final class ProgramSandbox implements Sandbox {
   }
 
   @Override
-  public Map<String, Object> valuesIn(String typeName, String key, byte[] state) {
-    KindCensus census = KindCensus.withValues();
+  public Map<String, Object> valuesIn(
+      String typeName, String key, byte[] state, Consumer<Object> viewer) {
+    KindCensus census = KindCensus.withValues(viewer);
     return decode(typeName, key, state, census, _ -> census.liveValues());
   }
 

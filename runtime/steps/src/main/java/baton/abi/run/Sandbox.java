@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** One version's code, run outside any request. */
 public interface Sandbox {
@@ -23,7 +24,12 @@ public interface Sandbox {
       String typeName, String key, byte[] state, BiConsumer<String, Object> viewer);
 
   /** The same, but it gives the comparators and the objects of the application's classes. */
-  Map<String, Object> valuesIn(String typeName, String key, byte[] state);
+  default Map<String, Object> valuesIn(String typeName, String key, byte[] state) {
+    return valuesIn(typeName, key, state, _ -> {});
+  }
+
+  /** Likewise. The viewer sees each object with an identity that is stored, and not made anew. */
+  Map<String, Object> valuesIn(String typeName, String key, byte[] state, Consumer<Object> viewer);
 
   /**
    * Runs the test within the limits of one request. The result is empty if it throws, or uses an

@@ -35,7 +35,8 @@ record KeptVersion(
     Application old,
     WaitingCode code,
     List<String> storedClasses,
-    Map<String, Integer> migrations) {
+    Map<String, Integer> migrations,
+    KeptHistory history) {
   /**
    * The versions that those stored classes belong to.
    *
@@ -45,6 +46,7 @@ record KeptVersion(
       String version,
       List<String> storedClasses,
       Map<String, Integer> migrations,
+      KeptHistory history,
       JarLoader present,
       ClassPath presentInput,
       Application next) {
@@ -62,7 +64,7 @@ record KeptVersion(
           && run.owner() == type
           && WaitingCode.waits(run, old.hierarchy())) {
         KeptVersion whole =
-            new KeptVersion(version, old, WaitingCode.of(run, old), List.of(), migrations);
+            new KeptVersion(version, old, WaitingCode.of(run, old), List.of(), migrations, history);
         versions.add(
             whole.storing(
                 storedClasses.stream()
@@ -71,7 +73,20 @@ record KeptVersion(
       }
     }
     versions.removeIf(each -> each.storedClasses.isEmpty());
+    versions.forEach(each -> each.notePlacesIn(next));
     return versions;
+  }
+
+  /** It notes all that the code calls, since deleting a move may make more of it reachable. */
+  private void notePlacesIn(Application next) {
+    for (Method was : new Mentions(code.allMethods(), old.hierarchy()).methods()) {
+      if (old.classPath().own().contains(was.owner().name)
+          && !code.allMethods().contains(was)
+          && next.hierarchy().resolveMethod(was.owner().name, was.node().name, was.node().desc)
+              instanceof Method now) {
+        history.notePlaces(was, now);
+      }
+    }
   }
 
   /** A version that the present jar has not kept is one of its own. */
@@ -100,7 +115,7 @@ record KeptVersion(
   }
 
   KeptVersion storing(List<String> classes) {
-    return new KeptVersion(version, old, code, classes, migrations);
+    return new KeptVersion(version, old, code, classes, migrations, history);
   }
 
   /** The class that declares it. */

@@ -16,7 +16,9 @@ import baton.compiler.runs.LowerRuns;
 import baton.compiler.runs.RunMigration;
 import baton.compiler.runs.WaitingCode;
 import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.MeaningChange;
 import baton.review.upgrade.RunLinker;
+import baton.review.upgrade.StoredWaits;
 import baton.steps.calls.RunVersions;
 import baton.steps.calls.WaitName;
 import java.util.ArrayList;
@@ -56,6 +58,7 @@ public final class Linker implements RunLinker {
       byte[] presentJar,
       byte[] nextJar,
       SortedMap<String, Integer> storedClasses,
+      List<MeaningChange> changes,
       AcceptedLosses consent) {
     JarLoader present = new JarLoader(presentJar);
     ClassPath presentInput = inputOf(presentJar);
@@ -71,7 +74,14 @@ public final class Linker implements RunLinker {
             (version, names) ->
                 versions.addAll(
                     KeptVersion.of(
-                        version, names, storedClasses, present, presentInput, unlinked)));
+                        version,
+                        names,
+                        storedClasses,
+                        KeptHistory.after(
+                            present.entry(KeptHistory.resourceOf(version)), changes, consent),
+                        present,
+                        presentInput,
+                        unlinked)));
     if (versions.isEmpty()) {
       return new Linked(nextJar, List.of());
     }
@@ -79,10 +89,9 @@ public final class Linker implements RunLinker {
     if (!mistyped.isEmpty()) {
       return new Linked(null, mistyped);
     }
-    MigratedFields migrated = new MigratedFields(presentInput, unlinked, consent);
-    Trial trial = trial(next, versions, migrated);
+    Trial trial = trial(next, versions);
     if (!trial.hasPassed()) {
-      return new Linked(null, obstacles(trial, next, versions, unlinked, migrated));
+      return new Linked(null, obstacles(trial, next, versions, unlinked));
     }
     try {
       byte[] jar =
@@ -144,7 +153,7 @@ public final class Linker implements RunLinker {
                     "The jar lacks the class files that it was compiled from."));
   }
 
-  private static Trial trial(ClassPath next, List<KeptVersion> versions, MigratedFields migrated) {
+  private static Trial trial(ClassPath next, List<KeptVersion> versions) {
     Trial trial = new Trial(new TreeSet<>(), new TreeSet<>(), new HashSet<>(), new HashMap<>());
     Application unlinked = new Application(next, Map.of());
     versions.stream()
@@ -174,8 +183,10 @@ public final class Linker implements RunLinker {
           WaitingCode.of(
               linked.hierarchy().resolveMethod(kept.owner(), kept.nameOfCopy(run), run.node().desc),
               linked);
-      trial.problems.addAll(SignatureCheck.run(code, kept.old(), linked));
-      trial.problems.addAll(migrated.reachedBy(code, linked));
+      trial.problems.addAll(SignatureCheck.run(code, kept, linked));
+      new PassedValues(code, linked)
+          .problemWith(kept.history().meaningChanges())
+          .ifPresent(trial.problems::add);
       code.classes().forEach(type -> trial.usedClasses.add(type.name));
     }
     return trial;
@@ -207,16 +218,12 @@ public final class Linker implements RunLinker {
 
   /** Each wait is tried by itself, so that nobody is told to give up runs that could go on. */
   private static List<String> obstacles(
-      Trial whole,
-      ClassPath next,
-      List<KeptVersion> versions,
-      Application unlinked,
-      MigratedFields migrated) {
+      Trial whole, ClassPath next, List<KeptVersion> versions, Application unlinked) {
     Set<String> obstacles = new LinkedHashSet<>(whole.ofMigrations);
     for (KeptVersion version : versions) {
       for (String stored : version.storedClasses()) {
         KeptVersion part = version.storing(List.of(stored));
-        Trial trial = trial(next, List.of(part), migrated);
+        Trial trial = trial(next, List.of(part));
         obstacles.addAll(trial.ofMigrations);
         if (!trial.problems.isEmpty()) {
           obstacles.add(refusal(part, trial, unlinked));
@@ -246,24 +253,11 @@ public final class Linker implements RunLinker {
     int newest =
         next.find(kept.owner()) instanceof ClassNode owner ? RunMigration.newestIn(owner) : 0;
     for (WaitName wait : waits) {
-      if (trial.variables.get(wait.className().replace('.', '/')) instanceof String variables) {
-        text.append(
-            """
-             Or move them to a wait of the new code, by completing this in %s, or the same in Kotlin:
-              @Migration(value = %d, from = "%s", to = "%3$s")
-              private void moveFrom%s(%s) {
-                throw new UnsupportedOperationException("Assign each value to a field, or return a record of the new wait's variables");
-              }
-            """
-                .formatted(
-                    wait.run(),
-                    Math.max(1, Math.max(newest, kept.mark().newestMigration())) + 1,
-                    wait.name(),
-                    WaitName.classSuffixOf(wait.name(), RunVersions.UNMARKED)
-                        .substring("$Wait".length()),
-                    variables));
-      }
-      text.append(" To cancel them by force, deploy with --drop-wait %s.".formatted(wait));
+      text.append(
+          StoredWaits.waysOut(
+              wait,
+              Math.max(1, Math.max(newest, kept.mark().newestMigration())) + 1,
+              trial.variables.get(wait.className().replace('.', '/'))));
     }
     return text.toString();
   }
@@ -284,6 +278,7 @@ public final class Linker implements RunLinker {
               resources.put(
                   RunVersions.resourceOf(version),
                   CarriedInput.of(kept.getFirst().old().classPath(), names));
+              resources.put(KeptHistory.resourceOf(version), kept.getFirst().history().toBytes());
             });
     return resources;
   }

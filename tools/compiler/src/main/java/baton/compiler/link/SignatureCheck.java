@@ -52,10 +52,12 @@ final class SignatureCheck {
   private final Hierarchy old;
   private final Application next;
   private final Hierarchy hierarchy;
+  private final KeptHistory history;
   private final Set<String> broken = new TreeSet<>();
 
-  private SignatureCheck(Application old, Application next) {
-    this.old = old.hierarchy();
+  private SignatureCheck(KeptVersion kept, Application next) {
+    old = kept.old().hierarchy();
+    history = kept.history();
     this.next = next;
     hierarchy = next.hierarchy();
   }
@@ -65,8 +67,8 @@ final class SignatureCheck {
    *
    * @param code as it is in the next version once it is lowered, so without what no run can reach
    */
-  static Set<String> run(WaitingCode code, Application old, Application next) {
-    SignatureCheck check = new SignatureCheck(old, next);
+  static Set<String> run(WaitingCode code, KeptVersion kept, Application next) {
+    SignatureCheck check = new SignatureCheck(kept, next);
     Set<String> classes = new Mentions(code.allMethods(), next.hierarchy()).classes();
     code.classes().forEach(type -> classes.addAll(type.interfaces));
     classes.forEach(name -> check.checkClass(name, classes, code.run().owner()));
@@ -74,7 +76,7 @@ final class SignatureCheck {
     for (Method method : code.allMethods()) {
       method.node().instructions.forEach(each -> check.checkUse(each, method.owner()));
     }
-    check.checkAnswers(old);
+    check.checkAnswers(kept.old());
     return check.broken;
   }
 
@@ -161,6 +163,7 @@ final class SignatureCheck {
         && !(now.isConstructor() && !now.owner().name.equals(call.owner()))
         && Objects.equals(was.node().signature, now.node().signature)
         && keepsPlaces(placesIn(was), placesIn(now))
+        && history.keepsPlaces(was, now)
         && keepsKotlinType(was.owner(), now.owner(), call.name(), call.descriptor())
         && keepsDefaults(was, now)
         && canAccess(user, now.owner(), now.node().access);
@@ -249,7 +252,7 @@ final class SignatureCheck {
   /**
    * The names that a caller knows only by their places: parameters, or what Kotlin destructures.
    */
-  private static List<String> placesIn(Method method) {
+  static List<String> placesIn(Method method) {
     if (method.node().name.matches("component[0-9]+.*")) {
       return method.owner().fields.stream()
           .filter(field -> (field.access & ACC_STATIC) == 0)

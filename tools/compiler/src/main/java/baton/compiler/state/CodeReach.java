@@ -28,7 +28,7 @@ import org.objectweb.asm.tree.TypeInsnNode;
  * The instance fields that some instructions may use, themselves or through what they call. It goes
  * by the class hierarchy, so it errs towards more.
  */
-public final class CodeReach {
+final class CodeReach {
   /** By their contracts these change nothing, and nearly any code may lead to them. */
   private static final Set<String> OF_OBJECT =
       Set.of("equals(Ljava/lang/Object;)Z", "hashCode()I", "toString()Ljava/lang/String;");
@@ -73,13 +73,13 @@ public final class CodeReach {
     }
   }
 
-  public static CodeReach of(Application application, Stream<Method> methods) {
+  static CodeReach of(Application application, Stream<Method> methods) {
     return new CodeReach(
         application,
         methods.flatMap(each -> Stream.of(each.node().instructions.toArray())).toList());
   }
 
-  public boolean uses(Field field) {
+  boolean uses(Field field) {
     return read.contains(field) || writes.containsKey(field);
   }
 

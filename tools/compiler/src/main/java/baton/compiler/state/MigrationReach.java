@@ -1,6 +1,12 @@
 package baton.compiler.state;
 
 import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.RETURN;
 
@@ -13,7 +19,6 @@ import baton.compiler.application.MigrationMarks;
 import baton.compiler.check.reach.TypeUse;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -24,7 +29,10 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** What a migration of stored objects may do, itself or through what it calls. */
-public final class MigrationReach {
+final class MigrationReach {
+  private static final Set<Integer> PASSING =
+      Set.of(PUTFIELD, GETSTATIC, NEW, DUP, CHECKCAST, RETURN, ARETURN);
+
   private final Application application;
   private final Hierarchy hierarchy;
   private final Method migration;
@@ -32,7 +40,7 @@ public final class MigrationReach {
   private final CodeReach reach;
   private final List<Method> methods;
 
-  public MigrationReach(Application application, Method migration) {
+  MigrationReach(Application application, Method migration) {
     this.application = application;
     this.migration = migration;
     hierarchy = application.hierarchy();
@@ -41,30 +49,43 @@ public final class MigrationReach {
     methods = Stream.concat(Stream.of(migration), reach.methods()).toList();
   }
 
-  /** One that only passes parameters and constants on, as for a new component, rescales nothing. */
-  public boolean computes() {
-    return !methods.stream()
-        .flatMap(method -> Stream.of(method.node().instructions.toArray()))
-        .allMatch(MigrationReach::passesOn);
+  /**
+   * One that only passes parameters, constants and new objects on, as for a new component, rescales
+   * nothing. Nor does one that reads no stored value.
+   */
+  boolean computes() {
+    boolean readsStoredValues =
+        !reach.read.isEmpty()
+            || hierarchy.jdkBase(migration.owner().name).startsWith("java/util/")
+            || MigrationMarks.fieldsTakenBy(migration, hierarchy).stream()
+                .anyMatch(name -> !"".equals(name));
+    return readsStoredValues
+        && !methods.stream()
+            .flatMap(method -> Stream.of(method.node().instructions.toArray()))
+            .allMatch(MigrationReach::passesOn);
   }
 
   private static boolean passesOn(AbstractInsnNode instruction) {
     int opcode = instruction.getOpcode();
-    return instruction instanceof MethodInsnNode call
-        ? call.name.equals("<init>")
-        : opcode <= ALOAD || opcode == PUTFIELD || opcode == RETURN;
+    if (instruction instanceof MethodInsnNode call) {
+      return call.name.equals("<init>")
+          || (opcode == INVOKESTATIC && call.desc.startsWith("()"))
+          || call.owner.equals("kotlin/jvm/internal/Intrinsics");
+    }
+    return opcode <= ALOAD || PASSING.contains(opcode);
   }
 
-  /** The fields whose values may have another meaning afterwards, such as another unit. */
-  public Set<Field> usedFields() {
+  /** Of the fields whose values may have another meaning afterwards, such as another unit. */
+  Set<String> namesOfUsedFields() {
     List<String> taken = MigrationMarks.fieldsTakenBy(migration, hierarchy);
-    Set<Field> used = new HashSet<>(assignedFields());
-    ownFields.stream()
-        .filter(
-            field ->
-                migration.isConstructor() || reach.uses(field) || taken.contains(field.node().name))
-        .forEach(used::add);
-    return used;
+    Stream<Field> own =
+        ownFields.stream()
+            .filter(field -> migration.isConstructor() || taken.contains(field.node().name));
+    return Stream.of(own, assignedFields().stream(), reach.read.stream())
+        .flatMap(fields -> fields)
+        .filter(field -> field != null && !field.owner().name.startsWith("baton/"))
+        .map(field -> field.node().name)
+        .collect(Collectors.toSet());
   }
 
   /** A constructor that it calls fills only a new object. */

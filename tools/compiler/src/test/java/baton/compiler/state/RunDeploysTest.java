@@ -184,13 +184,13 @@ class RunDeploysTest {
           new Fee(1).due ~ static class Fee { long due; Fee(«int¦String» n) {} «¦@Migration(2) Fee(int due) { this.due = due; }» } ~ new Job.Fee(int) is gone
           switch (Size.values()[0]) { case null -> 0; case S -> 1; default -> 2; } ~ «¦@Migration(2)» enum Size { «S¦@Renamed("S") M» } ~ a switch names Job.Size.S
           price         ~ long price; «¦@Migration(2) void migrate(long price) { this.price = 100 * price; }» ~ it may use Job.price, which is migrated
-          new Sum(5)    ~ record Sum(long «cents¦mills») { «¦@Migration(2) Sum(long cents, Migration m) { this(10 * cents); }» } ~ it may use Job.Sum.mills
+          new Sum(5)    ~ record Sum(long «cents¦mills») { «¦@Migration(2) Sum(long cents, Migration m) { this(10 * cents); }» } ~ it exchanges values with new Job.Sum
           new Pot(5).due ~ static class Pot { long due; «long bonus;¦long gifts;» Pot(long opening«¦, String unit») { due = opening; } «¦@Migration(2) Pot(long bonus) { this(0, "EUR"); gifts = bonus; }» } ~ new Job.Pot(long) is gone
           new Fee().getCents() ~ static class Fee { «long cents¦@Renamed("cents") long net»; long «getCents() { return cents + 1; }¦getNet() { return net; }» } ~ Job.Fee.getCents() is gone
-          sum.price()   ~ Sum sum = new Sum(5); record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ it may use Job.Sum.price
-          new Sum(5)    ~ record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ it may use Job.Sum.price
+          sum.price()   ~ Sum sum = new Sum(5); record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ it exchanges values with Job.Sum.price
+          new Sum(5)    ~ record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ it exchanges values with new Job.Sum
           price         ~ long price; «¦@Migration(2) void migrate() { price *= 100; }» ~ it may use Job.price, which is migrated
-          total()       ~ long «cents¦mills»; long total() { return List.of(1).stream().mapToLong(n -> «cents¦mills»).sum(); } «¦@Migration(2) void migrate(long cents) { mills = 10 * cents; }» ~ it may use Job.mills
+          total()       ~ long «cents¦mills»; long total() { return List.of(1).stream().mapToLong(n -> «cents¦mills»).sum(); } «¦@Migration(2) void migrate(long cents) { mills = 10 * cents; }» ~ it exchanges values with Job.total
           Size.S.ordinal() ~ «¦@Migration(2)» enum Size { «S, L¦L, S» }                                    ~ the constants of Job.Size have other numbers
           """)
   void whatKeptCodeUsesKeepsItsSignatureUntilItsRunsHaveEnded(

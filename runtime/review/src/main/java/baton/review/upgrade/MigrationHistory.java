@@ -1,0 +1,93 @@
+package baton.review.upgrade;
+
+import baton.abi.codec.StoredClasses;
+import baton.abi.codec.StoredTypes;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Every migration of stored objects that a cluster has been given. One runs only as its class
+ * reaches its number, so another body under that number would never run, and is refused.
+ */
+public final class MigrationHistory {
+  /** A deploy adds this to the jar that it logs. */
+  public static final String RESOURCE = "META-INF/baton/migration-history";
+
+  private record Deployed(String className, int number, long digest) {}
+
+  private final Version present;
+  private final Version next;
+  private final ClassMapping mapping;
+
+  /** Under the next version's names. */
+  private final Set<Deployed> deployed = new LinkedHashSet<>();
+
+  /** {@code handedOn} is the present jar's {@link #RESOURCE}, or null if it has none. */
+  public MigrationHistory(byte[] handedOn, Version present, Version next) {
+    this.present = present;
+    this.next = next;
+    mapping = new ClassMapping(present.codecs(), next.codecs());
+    for (ByteReader in = new ByteReader(handedOn == null ? new byte[0] : handedOn);
+        in.hasMore(); ) {
+      add(in.readString(), in.readBelow(Integer.MAX_VALUE), in.readLong());
+    }
+    present.migrations().forEach(each -> add(each.className(), each.number(), each.digest()));
+  }
+
+  private void add(String presentName, int number, long digest) {
+    deployed.add(new Deployed(mapping.successorName(presentName), number, digest));
+  }
+
+  /** For the next version. */
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter();
+    deployed.forEach(
+        each -> out.writeString(each.className).writeUnsigned(each.number).writeLong(each.digest));
+    return out.toByteArray();
+  }
+
+  public List<String> obstacles(BitSet storedKinds) {
+    SubtypeIndex stored =
+        new SubtypeIndex(new StoredTypes(present.codecs(), storedKinds).classesOfValues());
+    List<String> obstacles = new ArrayList<>();
+    for (Class<?> type : present.codecs().classes()) {
+      if (!stored.of(type).isEmpty() && mapping.successor(type) instanceof Class<?> successor) {
+        int version = StoredClasses.versionOf(type);
+        next.migrations().stream()
+            .filter(each -> each.className().equals(successor.getName()))
+            .filter(each -> each.number() <= version && !isKnown(each, type, successor))
+            .forEach(each -> obstacles.add(describe(each, successor, version)));
+      }
+    }
+    return obstacles;
+  }
+
+  /** One that is left in place must follow its class's fields, or it would not compile. */
+  private boolean isKnown(DeclaredMigration migration, Class<?> type, Class<?> successor) {
+    return deployed.contains(
+            new Deployed(migration.className(), migration.number(), migration.digest()))
+        || (!fieldsOf(type).equals(fieldsOf(successor))
+            && present.migrations().stream()
+                .anyMatch(
+                    each ->
+                        each.className().equals(type.getName())
+                            && each.number() == migration.number()
+                            && each.heading().equals(migration.heading())));
+  }
+
+  private static List<String> fieldsOf(Class<?> type) {
+    return StoredClasses.fieldsOf(type).values().stream()
+        .map(field -> field.getName() + " " + field.getType().getName())
+        .toList();
+  }
+
+  private static String describe(DeclaredMigration migration, Class<?> successor, int version) {
+    return "The @Migration(%d) of %s is not the one that was deployed under that number, and the stored objects are at version %d, so it would never run. To run it on them as they are now, give it the number %d. If it has done its work, delete it, and have @Migration(%3$d) on the class."
+        .formatted(migration.number(), DeployChanges.nameFor(successor), version, version + 1);
+  }
+}

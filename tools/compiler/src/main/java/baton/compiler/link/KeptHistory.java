@@ -1,0 +1,71 @@
+package baton.compiler.link;
+
+import baton.compiler.application.Method;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.MeaningChange;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.calls.RunVersions;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * What has changed around one kept version since it was the running code. Each deploy hands it on,
+ * so that no refusal is lost by making the same changes in several steps.
+ *
+ * @param meaningChanges those for which no deploy had the author's word
+ * @param places for each name that a parameter of a called method has had, the first place of that
+ */
+record KeptHistory(Set<MeaningChange> meaningChanges, SortedMap<String, Integer> places) {
+  static String resourceOf(String version) {
+    return RunVersions.resourceOf(version) + ".history";
+  }
+
+  /** The bytes are null for the running version, and for one that 0.4.0 has kept. */
+  static KeptHistory after(byte[] handedOn, List<MeaningChange> added, AcceptedLosses consent) {
+    KeptHistory history = new KeptHistory(new LinkedHashSet<>(), new TreeMap<>());
+    if (handedOn != null) {
+      ByteReader in = new ByteReader(handedOn);
+      for (int left = in.readCount(); left > 0; left--) {
+        history.meaningChanges.add(MeaningChange.read(in));
+      }
+      while (in.hasMore()) {
+        history.places.put(in.readString(), in.readBelow(Integer.MAX_VALUE));
+      }
+    }
+    history.meaningChanges.addAll(added);
+    history.meaningChanges.removeIf(each -> each.isWaivedBy(consent));
+    return history;
+  }
+
+  byte[] toBytes() {
+    ByteWriter out = new ByteWriter().writeUnsigned(meaningChanges.size());
+    meaningChanges.forEach(each -> each.write(out));
+    places.forEach((parameter, place) -> out.writeString(parameter).writeUnsigned(place));
+    return out.toByteArray();
+  }
+
+  /** Notes the names that a later version has for the parameters of a method of the kept one. */
+  void notePlaces(Method was, Method now) {
+    List<String> names = SignatureCheck.placesIn(now);
+    for (int place = 0; place < names.size(); place++) {
+      places.putIfAbsent(keyOf(was, names.get(place)), place);
+    }
+  }
+
+  /** A parameter may be renamed, but not to a name that another has had. */
+  boolean keepsPlaces(Method was, Method now) {
+    List<String> names = SignatureCheck.placesIn(now);
+    return IntStream.range(0, names.size())
+        .allMatch(place -> places.getOrDefault(keyOf(was, names.get(place)), place) == place);
+  }
+
+  /** It has no name of a class, since a later deploy may change that. */
+  private static String keyOf(Method was, String parameter) {
+    return was.node().name + SignatureCheck.placesIn(was) + parameter;
+  }
+}

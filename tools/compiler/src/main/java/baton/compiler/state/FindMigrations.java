@@ -1,0 +1,63 @@
+package baton.compiler.state;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.application.MigrationMarks;
+import baton.compiler.code.Names;
+import baton.compiler.runs.WaitingCode;
+import baton.review.upgrade.DeclaredMigration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.SimpleRemapper;
+
+/** Describes an application's migrations of stored objects, before any stage has rewritten them. */
+public final class FindMigrations {
+  private FindMigrations() {}
+
+  public static List<DeclaredMigration> of(Application application) {
+    return application.classes().stream()
+        .flatMap(type -> MigrationMarks.allOf(type).stream())
+        .map(migration -> describe(migration, application))
+        .toList();
+  }
+
+  private static DeclaredMigration describe(Method migration, Application application) {
+    MigrationReach reach = new MigrationReach(application, migration);
+    List<String> taken = MigrationMarks.fieldsTakenBy(migration, application.hierarchy());
+    return new DeclaredMigration(
+        Names.binary(migration.owner().name),
+        MigrationMarks.numberOf(migration),
+        migration.node().name + taken,
+        digestOf(migration, taken, application),
+        reach.computes(),
+        reach.namesOfUsedFields());
+  }
+
+  /** It covers the lambdas too, and leaves out what renaming or an edit elsewhere changes. */
+  private static long digestOf(Method migration, List<String> taken, Application application) {
+    List<Method> methods = WaitingCode.of(migration, application).allMethods();
+    Map<String, String> names = new HashMap<>();
+    methods.forEach(each -> names.put(WaitingCode.keyOf(each), "m" + names.size()));
+    application.classPath().own().forEach(name -> names.put(name, "c"));
+    ClassWriter writer = new ClassWriter(0);
+    ClassVisitor out = new ClassRemapper(writer, new SimpleRemapper(Opcodes.ASM9, names));
+    for (Method method : methods) {
+      out.visit(Opcodes.V21, 0, method.owner().name, null, Hierarchy.OBJECT, null);
+      MethodVisitor code = out.visitMethod(0, method.node().name, method.node().desc, null, null);
+      method.node().instructions.resetLabels();
+      method.node().tryCatchBlocks.forEach(block -> block.accept(code));
+      method.node().instructions.accept(WaitingCode.withoutLines(code));
+      method.node().instructions.resetLabels();
+    }
+    out.visitSource(null, taken.toString());
+    return UUID.nameUUIDFromBytes(writer.toByteArray()).getMostSignificantBits();
+  }
+}

@@ -1,0 +1,258 @@
+package baton.compiler.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Waits, kept code and pending effects are judged against all that has changed since their time.
+ */
+class OldMeaningsTest {
+  /** The second release counts in cents, and the third has tidied its migration away. */
+  private static final String SOURCE =
+      """
+      public class Main {
+        @Workflow public static void begin(String key) { new Account(key); new Job(key).start(); }
+        @Workflow public static void signal(Job job) { job.signals++; }
+        @Workflow public static long cents(Account account) { return account.inCents(); }
+      }
+      «¦¦@Migration(2)» class Account extends Entity {
+        long «dollars = 100¦cents = 10_000»;
+        Account(String key) { super(key); }
+        «¦@Migration(2) void toCents(long dollars) { cents = 100 * dollars; }¦»
+        long price() { return «25¦2_500»; }
+        void charge(long amount) { «dollars¦cents» -= amount; }
+        void renew() { charge(price()); }
+        long inCents() { return «100 * dollars¦cents»; }
+      }
+      class Job extends Run<String> {
+        int signals;
+        Job(String key) { super(key); }
+        protected String run() { Account account = Entity.get(Account.class, key()); %s return "done"; }
+        %s
+      }
+      """;
+
+  private static final String GO = "await(\"go\", () -> signals > 0);";
+  private static final String HOLDING = "long due = account.price();" + GO + "account.charge(due);";
+  private static final String FEE =
+      "record Fee(Account payer, long amount) implements Effect<Void> { %s public void onAnswer(Void none) { payer.charge(amount); } }";
+
+  private Deploys deploys;
+  private String source;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "«¦signals += 0;»"})
+  void aVariableFromBeforeAMigrationIsRefusedWhetherOrNotRunWasEdited(String edit) {
+    begin(HOLDING + edit, "");
+
+    assertThat(deploy(1))
+        .singleElement()
+        .asString()
+        .contains("Job.go", "--drop Account.oldMeaning", "moveFrom_go(Account account, long due)");
+
+    assertThat(centsAtTheEnd()).isEqualTo("7500");
+    assertThat(deploy(1)).isEmpty();
+  }
+
+  @Test
+  void theMoveThatTheRefusalPrintsConvertsTheVariable() {
+    begin(HOLDING, "/*move*/");
+    String refusal = deploy(1).getFirst();
+    String move =
+        refusal
+            .substring(refusal.indexOf("@Migration"), refusal.lastIndexOf('}') + 1)
+            .replace("void", "Due")
+            .replaceFirst("throw .*", "return new Due(account, 100 * due);");
+    source = source.replace("/*move*/", "record Due(Account account, long due) {}" + move);
+
+    assertThat(deploy(1)).isEmpty();
+
+    assertThat(centsAtTheEnd()).isEqualTo("7500");
+  }
+
+  @Test
+  void theAuthorsWordCountsForGood() {
+    begin("String note = key();" + GO + "account.renew(); signals += note.length();", "");
+    assertThat(deploy(1)).isNotEmpty();
+
+    assertThat(deploy(1, "Account.oldMeaning")).isEmpty();
+
+    assertThat(deploy(2)).isEmpty();
+    assertThat(centsAtTheEnd()).isEqualTo("7500");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "«¦signals++;»"})
+  void aWaitWithoutValuesGoesThrough(String edit) {
+    begin("boolean isNew = signals == 0;" + GO + "if (isNew) account.renew();" + edit, "");
+
+    assertThat(deploy(1)).isEmpty();
+
+    assertThat(deploy(2)).isEmpty();
+    assertThat(centsAtTheEnd()).isEqualTo("7500");
+  }
+
+  @Test
+  void aVariableThatIsMigratedItselfGoesThrough() {
+    begin(
+        "List<Bill> bills = List.of(new Bill(account.price()));"
+            + GO
+            + "account.charge(bills.getFirst().amount());",
+        "record Bill(long amount) { «¦@Migration(2) Bill(long amount, Migration m) { this(100 * amount); }» }");
+
+    assertThat(deploy(1)).isEmpty();
+
+    assertThat(centsAtTheEnd()).isEqualTo("7500");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "List<String> notes; @Migration(2) void add() { notes = new ArrayList<>(); }",
+        "String currency; @Migration(2) void add() { currency = \"usd\".toUpperCase(Locale.ROOT); }"
+      })
+  void aMigrationThatOnlyAddsAFieldGoesThrough(String members) {
+    begin(HOLDING, "/*new*/");
+
+    assertThat(deploys.deploy(Releases.of(source, 0).replace("/*new*/", members))).isEmpty();
+
+    assertThat(centsAtTheEnd()).isEqualTo("7500");
+  }
+
+  @Test
+  void theNumberOfAConstantIsAValue() {
+    begin(
+        "int size = Size.L.ordinal();" + GO + "signals += Size.values()[size].name().length();",
+        "/*enum*/ enum Size { S, L }");
+
+    String reordered =
+        Releases.of(source, 0).replace("/*enum*/", "@Migration(2)").replace("S, L", "L, S");
+
+    assertThat(deploys.deploy(reordered))
+        .singleElement()
+        .asString()
+        .contains("--drop Job.Size.oldMeaning");
+  }
+
+  @Test
+  void keptCodeMayNotHandAnOldValueToAnEffect() {
+    begin(GO + "send(new Fee(account, «25¦2_500»));", FEE.formatted(""));
+
+    assertThat(deploy(1)).singleElement().asString().contains("Job.go", "new Job.Fee");
+  }
+
+  @Test
+  void aPendingEffectNeedsAMigrationOfItsOwn() {
+    begin("send(new Fee(account, account.price()));", FEE.formatted("/*migration*/"));
+    assertThat(deploy(1))
+        .singleElement()
+        .asString()
+        .contains("Job/a has a pending Job.Fee", "give Job.Fee a @Migration(2)");
+
+    source =
+        source.replace(
+            "/*migration*/",
+            "@Migration(2) Fee(Account payer, long amount, Migration m) { this(payer, 100 * amount); }");
+    assertThat(deploy(1)).isEmpty();
+
+    deploys.answerEffects("Job", "a", "null");
+    assertThat(deploys.read("cents", "[\"a\"]")).isEqualTo("7500");
+  }
+
+  @Test
+  void anEffectThatHasItsAnswerOrThatNoCodeSeesAgainGoesThrough() {
+    begin(
+        "send(new Fee(account, account.price()));" + GO + "await(\"mail\", ask(new Mail(key())));",
+        FEE.formatted("") + "record Mail(String to) implements Effect<Void> {}");
+    deploys.answerEffects("Job", "a", "null");
+    signal();
+
+    assertThat(deploys.pendingEffects("Job", "a")).hasSize(1);
+    assertThat(deploy(1)).isEmpty();
+  }
+
+  @Test
+  void anAwaitedAnswerIsAValue() {
+    begin(
+        "long due = await(\"go\", ask(new Quote())); account.charge(due);",
+        "record Quote() implements Effect<Long> {}");
+
+    assertThat(deploy(1)).singleElement().asString().contains("Job/a waits at Job.go");
+  }
+
+  @Test
+  void deletingAMoveDoesNotReviveCodeFromBeforeAMigration() {
+    begin(
+        GO + "await(\"on\", () -> signals > 1); account.charge(«25¦2_500»);",
+        "«¦record At(Account account) {} @Migration(value = 2, from = \"on\", to = \"on\") At move(Account account) { return new At(account); }¦»");
+    assertThat(deploy(1)).isEmpty();
+
+    assertThat(deploy(2)).singleElement().asString().contains("--drop Account.oldMeaning");
+
+    signal();
+    assertThat(deploy(2)).isEmpty();
+    assertThat(centsAtTheEnd()).isEqualTo("7500");
+  }
+
+  @Test
+  void aMoveFromAWaitThatIsEmptyForNowIsStillTriedAndSwept() {
+    source =
+        Releases.of(SOURCE, 0)
+            .formatted(
+                GO + "await(\"on\", () -> signals > 1); signals += «1¦2»;",
+                "«¦¦@Migration(value = 2, from = \"on\", to = \"on\") void move() {}»");
+    deploys = new Deploys(Releases.of(source, 0));
+    deploys.write("begin", "[\"late\"]");
+    deploys.write("begin", "[\"a\"]");
+    signal();
+    assertThat(deploy(1)).isEmpty();
+    signal();
+
+    assertThat(deploy(2)).isEmpty();
+
+    assertThat(deploys.hasSearched()).isTrue();
+    assertThat(deploys.awaitsSweep()).isTrue();
+  }
+
+  @Test
+  void aParameterMayNotTakeANameThatAnotherHasHad() {
+    source =
+        Releases.of(SOURCE, 0)
+            .formatted(
+                GO + "account.charge(less(«30, 5¦32, 7¦31, 6¦5, 30»));",
+                "long less(«long a, long b¦long c, long d¦long e, long f¦long d, long c») { return «a - b¦c - d¦e - f¦c - d»; }");
+    deploys = new Deploys(Releases.of(source, 0));
+    deploys.write("begin", "[\"a\"]");
+    assertThat(deploy(1)).isEmpty();
+    assertThat(deploy(2)).isEmpty();
+
+    assertThat(deploy(3)).singleElement().asString().contains("Job.less(long, long) is gone");
+
+    assertThat(centsAtTheEnd()).isEqualTo("7500");
+  }
+
+  private void begin(String body, String members) {
+    source = SOURCE.formatted(body, members);
+    deploys = new Deploys(Releases.of(source, 0));
+    deploys.write("begin", "[\"a\"]");
+  }
+
+  private List<String> deploy(int release, String... dropped) {
+    return deploys.deploy(Releases.of(source, release), dropped);
+  }
+
+  private void signal() {
+    deploys.write("signal", "[\"a\"]");
+    deploys.wake("Job", "a");
+  }
+
+  private String centsAtTheEnd() {
+    signal();
+    assertThat(deploys.status("Job", "a")).contains("done");
+    return deploys.read("cents", "[\"a\"]");
+  }
+}
