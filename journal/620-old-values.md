@@ -15,7 +15,7 @@ A migration from dollars to cents converts the fields, and nothing else. [Page 4
 | Follow more edges in the search | It would have mended `onAnswer`, and left timers, stored lambdas, and a value that is put in a field for other code to pick up. |
 | Refuse every migration while any run waits | Complete, but a service with runs would need the flag for each migration, and would soon pass it unread. |
 | Judge only waits with variables | Two of the three finds have none. The old unit is in a literal of the kept code. |
-| **Judge what holds values, wherever they may go** | Chosen. A wait or an effect holds them by the types of its fields. Kept code holds them if its own instructions pass one to newer code, get one from it, or use a field of the migration. |
+| **Judge what holds values, wherever they may go** | Chosen. A wait or an effect holds them by the types of its fields. Kept code holds them if its own instructions exchange one with a newer method or field, or use a field of the migration. |
 
 Entities, enum constants and booleans have no unit, so a run that only signals and calls `account.renew()` goes through. So does a migration that reads no stored value, or only passes values on.
 
@@ -29,6 +29,7 @@ A version that 0.4.0 kept starts with an empty history. Its class files would sh
 
 ## Wrong guesses
 
+- Only the fields of the migration mattered to kept code. But `owed = 25; settle();` hands a literal on through a field that nobody had reason to migrate, and the old search had refused that.
 - Any other digest under an old number could be refused. But a record's old migration must be edited when a later one adds a component, or it does not compile. So one that stays in place under its heading may change in a deploy that changes its class's fields.
 - An effect without `onAnswer` holds old values too. But no code sees them again, since its body is fixed when it is sent.
 

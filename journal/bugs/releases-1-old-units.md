@@ -9,6 +9,6 @@ In the fourth, one deploy renamed two parameters and another swapped them, and t
 
 **Fix.** Every wait, pending effect and kept version that holds values is [judged against each migration since its time](../620-old-values.md). The search is deleted. Each kept version hands on the names that its callees' parameters have had.
 
-**Test.** `OldMeaningsTest`.
+**Test.** `OldMeaningsTest`, `ReleaseStoriesTest`, and `RefusalsUnderLoadTest`, which follows each refusal's advice through a kill.
 
 **Cost.** More migrations need a move, or `--drop Class.oldMeaning`. The logged jar has a small entry for each kept version.

@@ -47,7 +47,9 @@ class TestkitDeployTest {
     String migrated = kit.state().get("Account/a");
     assertThat(migrated).contains("euros", "50").doesNotContain("5012");
 
-    kit.deploy(version(migration.formatted(10)));
+    assertThatThrownBy(() -> kit.deploy(version(migration.formatted(10))))
+        .hasMessageContaining("would never run");
+    kit.deploy(version(migration.formatted(100) + " void later() {}"));
     assertThat(kit.state().get("Account/a")).isEqualTo(migrated);
   }
 }

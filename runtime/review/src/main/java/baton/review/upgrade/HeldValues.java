@@ -117,7 +117,10 @@ public final class HeldValues {
         .formatted(
             wait,
             reason(),
-            StoredWaits.waysOut(wait, MoveNumbers.nextNumberOf(wait.run(), present), variables));
+            StoredWaits.waysOut(
+                wait,
+                MoveNumbers.nextNumberOf(wait.run(), present.codecs().dictionary()),
+                variables));
   }
 
   /** One that shares its name with another has its method's in front. */

@@ -1,6 +1,7 @@
 package baton.review.upgrade;
 
 import baton.Migration;
+import baton.abi.codec.TypeDictionary;
 import baton.steps.calls.HiddenRun;
 import baton.steps.calls.RunVersions;
 import baton.steps.calls.WaitName;
@@ -25,18 +26,18 @@ public final class MoveNumbers {
 
   public static List<String> obstacles(Version present, Version next) {
     Map<String, List<Move>> running = movesByRun(present);
+    TypeDictionary deployed = present.codecs().dictionary();
     List<String> obstacles = new ArrayList<>();
-
     movesByRun(next)
         .forEach(
             (run, moves) -> {
               for (Move move : moves) {
                 if (!running.getOrDefault(run, List.of()).contains(move)
-                    && move.number() <= highestNumberOf(run, present)) {
+                    && move.number() <= highestNumberOf(run, deployed)) {
                   obstacles.add(
                       "The migration of %s from \"%s\" is new, but the number %d has been passed already, so it would not move the runs that began since. Give it the number %d only if it is right for every run that waits there, even one that it moved before a rollback, or delete it."
                           .formatted(
-                              run, move.from(), move.number(), highestNumberOf(run, present) + 1));
+                              run, move.from(), move.number(), highestNumberOf(run, deployed) + 1));
                 }
               }
             });
@@ -44,12 +45,12 @@ public final class MoveNumbers {
   }
 
   /** The lowest number that a new migration of those runs can have. */
-  static int nextNumberOf(String run, Version present) {
-    return Math.max(1, highestNumberOf(run, present)) + 1;
+  public static int nextNumberOf(String run, TypeDictionary deployed) {
+    return Math.max(1, highestNumberOf(run, deployed)) + 1;
   }
 
-  private static int highestNumberOf(String run, Version present) {
-    return present.codecs().dictionary().classNames().stream()
+  private static int highestNumberOf(String run, TypeDictionary deployed) {
+    return deployed.classNames().stream()
         .flatMap(name -> WaitName.ofClass(name).stream())
         .filter(wait -> wait.run().equals(run))
         .mapToInt(wait -> RunVersions.migrationIn(wait.version()))

@@ -1,5 +1,6 @@
 package baton.compiler.link;
 
+import baton.abi.codec.TypeDictionary;
 import baton.abi.jar.JarLoader;
 import baton.abi.jar.ProgramIndex;
 import baton.compiler.Compiler;
@@ -17,6 +18,7 @@ import baton.compiler.runs.RunMigration;
 import baton.compiler.runs.WaitingCode;
 import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.MeaningChange;
+import baton.review.upgrade.MoveNumbers;
 import baton.review.upgrade.RunLinker;
 import baton.review.upgrade.StoredWaits;
 import baton.steps.calls.RunVersions;
@@ -89,9 +91,10 @@ public final class Linker implements RunLinker {
     if (!mistyped.isEmpty()) {
       return new Linked(null, mistyped);
     }
+    TypeDictionary deployed = TypeDictionary.fromBytes(present.entry(TypeDictionary.RESOURCE));
     Trial trial = trial(next, versions);
     if (!trial.hasPassed()) {
-      return new Linked(null, obstacles(trial, next, versions, unlinked));
+      return new Linked(null, obstacles(trial, next, versions, unlinked, deployed));
     }
     try {
       byte[] jar =
@@ -101,7 +104,7 @@ public final class Linker implements RunLinker {
     } catch (CompileFailed failure) {
       Trial failed = new Trial(problemsIn(failure), Set.of(), Set.of(), trial.variables);
       return new Linked(
-          null, versions.stream().map(each -> refusal(each, failed, unlinked)).toList());
+          null, versions.stream().map(each -> refusal(each, failed, unlinked, deployed)).toList());
     }
   }
 
@@ -218,7 +221,11 @@ public final class Linker implements RunLinker {
 
   /** Each wait is tried by itself, so that nobody is told to give up runs that could go on. */
   private static List<String> obstacles(
-      Trial whole, ClassPath next, List<KeptVersion> versions, Application unlinked) {
+      Trial whole,
+      ClassPath next,
+      List<KeptVersion> versions,
+      Application unlinked,
+      TypeDictionary deployed) {
     Set<String> obstacles = new LinkedHashSet<>(whole.ofMigrations);
     for (KeptVersion version : versions) {
       for (String stored : version.storedClasses()) {
@@ -226,7 +233,7 @@ public final class Linker implements RunLinker {
         Trial trial = trial(next, List.of(part));
         obstacles.addAll(trial.ofMigrations);
         if (!trial.problems.isEmpty()) {
-          obstacles.add(refusal(part, trial, unlinked));
+          obstacles.add(refusal(part, trial, unlinked, deployed));
         }
       }
     }
@@ -234,7 +241,8 @@ public final class Linker implements RunLinker {
     return List.copyOf(obstacles);
   }
 
-  private static String refusal(KeptVersion kept, Trial trial, Application next) {
+  private static String refusal(
+      KeptVersion kept, Trial trial, Application next, TypeDictionary deployed) {
     List<WaitName> waits = kept.mark().waits();
     String version = RunVersions.display(kept.version());
     String problems = String.join("; ", trial.problems);
@@ -256,7 +264,9 @@ public final class Linker implements RunLinker {
       text.append(
           StoredWaits.waysOut(
               wait,
-              Math.max(1, Math.max(newest, kept.mark().newestMigration())) + 1,
+              Math.max(
+                  Math.max(newest, kept.mark().newestMigration() + 1),
+                  MoveNumbers.nextNumberOf(wait.run(), deployed)),
               trial.variables.get(wait.className().replace('.', '/'))));
     }
     return text.toString();

@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.I2L;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
@@ -30,8 +31,9 @@ import org.objectweb.asm.tree.MethodInsnNode;
 
 /** What a migration of stored objects may do, itself or through what it calls. */
 final class MigrationReach {
+  private static final Set<String> WRAPPING = Set.of("of", "ofNullable", "copyOf");
   private static final Set<Integer> PASSING =
-      Set.of(PUTFIELD, GETSTATIC, NEW, DUP, CHECKCAST, RETURN, ARETURN);
+      Set.of(PUTFIELD, GETSTATIC, NEW, DUP, I2L, CHECKCAST, RETURN, ARETURN);
 
   private final Application application;
   private final Hierarchy hierarchy;
@@ -70,6 +72,7 @@ final class MigrationReach {
     if (instruction instanceof MethodInsnNode call) {
       return call.name.equals("<init>")
           || (opcode == INVOKESTATIC && call.desc.startsWith("()"))
+          || (call.owner.startsWith("java/util/") && WRAPPING.contains(call.name))
           || call.owner.equals("kotlin/jvm/internal/Intrinsics");
     }
     return opcode <= ALOAD || PASSING.contains(opcode);

@@ -74,7 +74,13 @@ final class Deploys {
 
   /** Marks the running jar as one from the compiler of 0.3.0. */
   void backdate() {
-    jar = new JarLoader(jar).with(Map.of(CompilerVersion.RESOURCE, new byte[] {1}));
+    backdateTo(1);
+  }
+
+  void backdateTo(int compilerVersion) {
+    jar =
+        new JarLoader(jar)
+            .with(Map.of(CompilerVersion.RESOURCE, new byte[] {(byte) compilerVersion}));
     present = Programs.load(jar);
   }
 

@@ -75,6 +75,15 @@ class OldMeaningsTest {
   }
 
   @Test
+  void thePrintedMoveHasANumberThatTheClassHasNotPassed() {
+    String move = "@Migration(value = 2, from = \"on\", to = \"on\") void move() {}";
+    begin(HOLDING + "await(\"on\", () -> signals < 0);", "/*move*/");
+    assertThat(deploys.deploy(Releases.of(source, 0).replace("/*move*/", move))).isEmpty();
+
+    assertThat(deploy(1)).isNotEmpty().allMatch(each -> each.contains("@Migration(value = 3"));
+  }
+
+  @Test
   void theAuthorsWordCountsForGood() {
     begin("String note = key();" + GO + "account.renew(); signals += note.length();", "");
     assertThat(deploy(1)).isNotEmpty();
@@ -86,7 +95,7 @@ class OldMeaningsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "«¦signals++;»"})
+  @ValueSource(strings = {"", "«¦key();»"})
   void aWaitWithoutValuesGoesThrough(String edit) {
     begin("boolean isNew = signals == 0;" + GO + "if (isNew) account.renew();" + edit, "");
 
@@ -143,6 +152,15 @@ class OldMeaningsTest {
     begin(GO + "send(new Fee(account, «25¦2_500»));", FEE.formatted(""));
 
     assertThat(deploy(1)).singleElement().asString().contains("Job.go", "new Job.Fee");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"owed = «25¦2_500»; settle();", "if (owed < «25¦2_500») account.renew();"})
+  void norToAFieldThatNewerCodeUses(String use) {
+    begin(GO + use, "long owed; void settle() { Entity.get(Account.class, key()).charge(owed); }");
+
+    assertThat(deploy(1)).singleElement().asString().contains("exchanges values with Job.owed");
   }
 
   @Test

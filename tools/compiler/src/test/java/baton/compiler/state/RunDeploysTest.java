@@ -187,7 +187,7 @@ class RunDeploysTest {
           new Sum(5)    ~ record Sum(long «cents¦mills») { «¦@Migration(2) Sum(long cents, Migration m) { this(10 * cents); }» } ~ it exchanges values with new Job.Sum
           new Pot(5).due ~ static class Pot { long due; «long bonus;¦long gifts;» Pot(long opening«¦, String unit») { due = opening; } «¦@Migration(2) Pot(long bonus) { this(0, "EUR"); gifts = bonus; }» } ~ new Job.Pot(long) is gone
           new Fee().getCents() ~ static class Fee { «long cents¦@Renamed("cents") long net»; long «getCents() { return cents + 1; }¦getNet() { return net; }» } ~ Job.Fee.getCents() is gone
-          sum.price()   ~ Sum sum = new Sum(5); record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ it exchanges values with Job.Sum.price
+          sum.price()   ~ Sum sum = new Sum(5); record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ it exchanges values with Job.sum
           new Sum(5)    ~ record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ it exchanges values with new Job.Sum
           price         ~ long price; «¦@Migration(2) void migrate() { price *= 100; }» ~ it may use Job.price, which is migrated
           total()       ~ long «cents¦mills»; long total() { return List.of(1).stream().mapToLong(n -> «cents¦mills»).sum(); } «¦@Migration(2) void migrate(long cents) { mills = 10 * cents; }» ~ it exchanges values with Job.total
