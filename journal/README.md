@@ -40,6 +40,10 @@ needs the commit that its page names. Many figures come from a busy machine. Run
 
 Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every change of [0.2.1](changes-in-0.2.1.md) and of [0.3.0](changes-in-0.3.0.md).
 
+## Decisions of 0.4.1
+
+- [620. Values from before a migration](620-old-values.md)
+
 ## Decisions of 0.4.0
 
 - [419. One meaning for each word](419-one-meaning-for-each-word.md)

@@ -3,6 +3,14 @@
 A page for each bug that was fixed: how it showed, its cause, the fix and the test. An ID such as `log-1` names the reproduction that first showed it, and reproductions of one bug share a page.
 The bugs that are still open are in [the known issues](../../docs/known-issues.md), and the decisions are in [the journal's index](../README.md).
 
+## The bugs of 0.4.0
+
+- [Waiting runs went on in the unit from before a migration](releases-1-old-units.md)
+- [A moved run went back to its old code](releases-2-move-was-never-stored.md)
+- [The migration of a merged branch never ran](releases-3-number-used-twice.md)
+- [A migration made two objects of one, and passed over constants](releases-9-one-object-became-two.md)
+- [An old call's tip became a discount](releases-10-parameters-beside-an-optional.md)
+
 ## The bugs of what 0.4.0 added
 
 - [A consumer missed a restore, and other finds in the shop's commands](shop-finds.md)
