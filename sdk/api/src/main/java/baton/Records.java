@@ -14,6 +14,9 @@ import java.util.function.Consumer;
  * @param from the offset at which the sender takes the consumer to be
  * @param to the offset that follows the entries
  * @param error why the offsets are passed over, for {@link Action#SKIP}
+ * @param fromEpoch Kafka's leader epoch at {@code from}, or null if it is unknown. It tells the
+ *     offset from the same one after Kafka has lost the partition's end
+ * @param toEpoch that at {@code to}
  * @param <V> what the JSON of a record's value is read as
  */
 public record Records<V>(
@@ -24,7 +27,9 @@ public record Records<V>(
     long from,
     long to,
     List<Entry<V>> entries,
-    String error) {
+    String error,
+    Integer fromEpoch,
+    Integer toEpoch) {
   // The compiler copies these classes into each application that uses them. Stored state has the
   // names of the two indexes, and the components of a Failure.
   private static final String OFFSETS = "baton.offsets";
@@ -58,8 +63,27 @@ public record Records<V>(
    *
    * @param topicId null until it has begun
    * @param offset of the next record
+   * @param epoch Kafka's leader epoch at that offset, or null if it is unknown
    */
-  public record Progress(String topicId, long offset, List<Failure> failures) {}
+  public record Progress(String topicId, long offset, List<Failure> failures, Integer epoch) {
+    /** With no epoch. */
+    public Progress(String topicId, long offset, List<Failure> failures) {
+      this(topicId, offset, failures, null);
+    }
+  }
+
+  /** With no epochs. */
+  public Records(
+      Action action,
+      String topic,
+      String topicId,
+      int partition,
+      long from,
+      long to,
+      List<Entry<V>> entries,
+      String error) {
+    this(action, topic, topicId, partition, from, to, entries, error, null, null);
+  }
 
   /** One record, for a test. Give them the offsets 0, 1 and so on. */
   public static <V> Records<V> of(long offset, String key, V value) {
@@ -80,11 +104,12 @@ public record Records<V>(
     Index<Failure> failures = Index.<Failure>named(FAILURES).of(group);
     String knownId = (String) place.find("topicId").orElse(null);
     long next = (Long) place.find("offset").orElse(action == Action.BEGIN ? from : 0L);
-    if (knownId != null && !knownId.equals(topicId)) {
-      return new Progress(knownId, next, List.of());
+    Integer epoch = (Integer) place.find("epoch").orElse(null);
+    if (knownId != null && (action == Action.BEGIN || !knownId.equals(topicId))) {
+      return new Progress(knownId, next, List.of(), epoch);
     } else if (action == Action.LIST) {
       List<Failure> first = failures.between(from, null).page(null, MAX_LISTED).values();
-      return new Progress(knownId, next, first);
+      return new Progress(knownId, next, first, epoch);
     } else if (action == Action.FORGET) {
       failures.remove(from);
     } else if (action == Action.RETRY) {
@@ -93,17 +118,22 @@ public record Records<V>(
           handler.accept(entry);
         }
       }
-    } else if (next == from) {
+    } else if (next == from && (epoch == null || fromEpoch == null || epoch.equals(fromEpoch))) {
       if (knownId == null) {
         place.put("topicId", topicId);
       }
       if (action == Action.SKIP) {
         failures.put(from, new Failure(from, Request.time(), error));
       }
+      if (toEpoch == null) {
+        place.remove("epoch");
+      } else if (!toEpoch.equals(epoch)) {
+        place.put("epoch", toEpoch);
+      }
       run(handler, place);
-      return new Progress(topicId, to, List.of());
+      return new Progress(topicId, to, List.of(), toEpoch);
     }
-    return new Progress(knownId, next, List.of());
+    return new Progress(knownId, next, List.of(), epoch);
   }
 
   /** If a workflow catches the handler's exception, that record and those before it have run. */

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -28,35 +29,34 @@ final class Lane {
   private int recordsInACall = MAX_RECORDS_IN_A_CALL;
 
   /** The consumer's, as far as is known. */
-  private long offset;
+  private Place place;
 
-  /** Every record from the offset up to this has been fetched. Offsets may have gaps. */
-  private long fetchedEnd;
+  /** Every record from the place up to this has been fetched. Offsets may have gaps. */
+  private Place fetchedEnd;
 
   // The call that is under way. The future is null if there is none.
   private CompletableFuture<Target.Answer> answer;
   private List<Pending> sent;
-  private long sentEnd;
+  private Place sentEnd;
   private Pending skipped;
 
-  /** The last call, if it only asked for the offset. Otherwise null. */
-  private Call<?> offsetQuery;
+  /** The last call, if it only asked for the place. Otherwise null. */
+  private Call<?> placeQuery;
 
-  Lane(Target target, int partition, long offset, Consumer<String> notes) {
+  Lane(Target target, int partition, Place place, Consumer<String> notes) {
     this.target = target;
     this.partition = partition;
     this.notes = notes;
-    this.offset = offset;
-    fetchedEnd = offset;
+    this.place = place;
+    fetchedEnd = place;
   }
 
-  long offset() {
-    return offset;
+  Place place() {
+    return place;
   }
 
-  /** The offset to fetch next. It jumps if another process has moved the consumer. */
-  long fetchedEnd() {
-    return fetchedEnd;
+  long fetchedBytes() {
+    return fetchedBytes;
   }
 
   boolean isFull() {
@@ -67,71 +67,95 @@ final class Lane {
     return answer != null;
   }
 
-  /** Takes all the records up to that offset. */
-  void add(List<Pending> records, long endOffset) {
+  /** Takes all the records up to that place. */
+  void add(List<Pending> records, Place end) {
     fetched.addAll(records);
     fetchedBytes += records.stream().mapToLong(Pending::bytes).sum();
-    fetchedEnd = endOffset;
+    fetchedEnd = end;
   }
 
-  /** Takes an answer if one has come, and sends the next call, which tells when it has ended. */
-  void advance(Runnable answered) {
-    if (answer != null && answer.isDone()) {
-      take(Target.await(answer));
-      answer = null;
-    }
-    if (answer == null && offset < fetchedEnd) {
-      send();
-      var _ = answer.whenComplete((_, _) -> answered.run());
+  void awaitAnswer() {
+    if (answer != null) {
+      var _ = Target.await(answer);
     }
   }
 
   /**
-   * A restore moves the offset back, and only an answer shows that. The query keeps its ID while
-   * the lane is idle, so the cluster stores one reply however long that lasts. A restore that takes
-   * away any earlier call takes away that reply too, and the query then runs anew.
+   * Takes an answer if one has come, and sends the next call, which tells when it has ended.
+   *
+   * @return where the consumer is, if a restore, a new name or another process has put it somewhere
+   *     else. That ends the lane
    */
-  void checkOffsetIfIdle() {
-    if (answer == null && offset == fetchedEnd) {
-      offsetQuery = offsetQuery == null ? target.newOffsetQuery(partition) : offsetQuery;
+  Optional<Target.Reached> advance(Runnable answered) {
+    if (answer != null && answer.isDone()) {
+      Target.Answer outcome = Target.await(answer);
+      answer = null;
+      if (outcome instanceof Target.Reached reached
+          && !(reached.hasBegun() && reached.place().mayBe(sentEnd))) {
+        return Optional.of(reached);
+      }
+      take(outcome);
+    }
+    if (answer == null && place.offset() < fetchedEnd.offset()) {
+      send();
+      var _ = answer.whenComplete((_, _) -> answered.run());
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * A restore moves the place back, and only an answer shows that. The query keeps its ID while the
+   * lane is idle, so the cluster stores one reply for it. A restore that takes away any earlier
+   * call takes away that reply too, and the query then runs anew.
+   */
+  void checkPlaceIfIdle() {
+    if (answer == null && place.offset() == fetchedEnd.offset()) {
+      placeQuery = placeQuery == null ? target.newPlaceQuery(partition) : placeQuery;
       sent = List.of();
+      sentEnd = place;
       skipped = null;
-      answer = target.send(offsetQuery);
+      answer = target.send(placeQuery);
     }
   }
 
+  /** The next query has a new ID. */
+  void forgetQuery() {
+    placeQuery = null;
+  }
+
   private void send() {
-    offsetQuery = null;
+    forgetQuery();
     sent = new ArrayList<>();
     sentEnd = fetchedEnd;
     long bytes = 0;
     for (Pending each : fetched) {
       bytes += each.bytes();
       if (each.error() != null || sent.size() == recordsInACall || bytes > Pending.MAX_BYTES) {
-        sentEnd = each.offset();
+        sentEnd = each.place();
         break;
       }
       sent.add(each);
     }
-    skipped = sentEnd == offset ? fetched.getFirst() : null;
+    skipped = sentEnd.offset() == place.offset() ? fetched.getFirst() : null;
     if (skipped == null) {
-      answer = target.send(Records.Action.RUN, partition, offset, sentEnd, sent, null);
+      answer = target.send(Records.Action.RUN, partition, place, sentEnd, sent, null);
     } else {
-      sentEnd = offset + 1;
-      answer = target.send(Records.Action.SKIP, partition, offset, sentEnd, sent, skipped.error());
+      sentEnd = new Place(place.offset() + 1, skipped.place().epoch());
+      answer = target.send(Records.Action.SKIP, partition, place, sentEnd, sent, skipped.error());
     }
   }
 
   private void take(Target.Answer outcome) {
     switch (outcome) {
-      case Target.Reached reached -> moveTo(reached.offset());
-      case Target.Unanswered(_, boolean hasExpired) when hasExpired && offsetQuery != null ->
-          offsetQuery = null;
+      case Target.Reached reached -> moveTo(reached.place());
+      case Target.Unanswered(_, boolean hasExpired) when hasExpired && placeQuery != null ->
+          forgetQuery();
       case Target.Unanswered(String reason, _) ->
-          notes.accept("Partition %d waits at offset %d: %s.".formatted(partition, offset, reason));
+          notes.accept(
+              "Partition %d waits at offset %d: %s.".formatted(partition, place.offset(), reason));
       case Target.Failed(String error) when sent.isEmpty() -> throw target.refusal(error);
       case Target.Failed(String error) when sent.size() == 1 -> {
-        Pending failed = Pending.failed(fetched.getFirst().offset(), error);
+        Pending failed = Pending.failed(fetched.getFirst().place(), error);
         fetchedBytes += failed.bytes() - fetched.removeFirst().bytes();
         fetched.addFirst(failed);
       }
@@ -139,18 +163,16 @@ final class Lane {
     }
   }
 
-  private void moveTo(long reached) {
-    if (skipped != null && reached == sentEnd) {
+  private void moveTo(Place reached) {
+    if (skipped != null) {
       notes.accept(
-          "Offset %d of partition %d has failed: %s".formatted(offset, partition, skipped.error()));
+          "Offset %d of partition %d has failed: %s"
+              .formatted(place.offset(), partition, skipped.error()));
     }
     recordsInACall = Math.min(MAX_RECORDS_IN_A_CALL, Math.max(recordsInACall, 2 * sent.size()));
-    // It lies behind what was fetched after a restore, and beyond it if another process is ahead.
-    boolean isElsewhere = reached < offset || reached > fetchedEnd;
-    while (!fetched.isEmpty() && (isElsewhere || fetched.getFirst().offset() < reached)) {
+    while (!fetched.isEmpty() && fetched.getFirst().place().offset() < reached.offset()) {
       fetchedBytes -= fetched.removeFirst().bytes();
     }
-    fetchedEnd = isElsewhere ? reached : fetchedEnd;
-    offset = reached;
+    place = reached;
   }
 }

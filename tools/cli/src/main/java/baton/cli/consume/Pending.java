@@ -21,7 +21,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * @param error why it cannot run, or null
  * @param bytes at least what it takes in a call
  */
-record Pending(long offset, ObjectNode entry, String error, int bytes) {
+record Pending(Place place, String entry, String error, int bytes) {
   /** A call's arguments may take 1 MB. */
   static final int MAX_BYTES = 900_000;
 
@@ -37,12 +37,13 @@ record Pending(long offset, ObjectNode entry, String error, int bytes) {
           .build();
 
   static Pending of(ConsumerRecord<byte[], byte[]> record) {
+    Place place = new Place(record.offset(), record.leaderEpoch().orElse(null));
     long bytes =
         OVERHEAD_BYTES
             + (long) BYTES_FOR_A_BYTE_OF_KEY * Math.max(0, record.serializedKeySize())
             + Math.max(0, record.serializedValueSize());
     if (bytes > MAX_BYTES) {
-      return failed(record.offset(), "it is larger than a call may be");
+      return failed(place, "it is larger than a call may be");
     }
     try {
       ObjectNode entry = JsonNodeFactory.instance.objectNode();
@@ -51,20 +52,20 @@ record Pending(long offset, ObjectNode entry, String error, int bytes) {
       entry.put("key", textOf(record.key()));
       String value = textOf(record.value());
       if (value != null && !isOneValue(value)) {
-        return failed(record.offset(), "its value is not one JSON value");
+        return failed(place, "its value is not one JSON value");
       }
       // The text goes on as it is, so that no number is rounded on the way.
       entry.putRawValue("value", new RawValue(value == null ? "null" : value));
-      return new Pending(record.offset(), entry, null, (int) bytes);
+      return new Pending(place, entry.toString(), null, (int) bytes);
     } catch (CharacterCodingException _) {
-      return failed(record.offset(), "its key or value is not UTF-8");
+      return failed(place, "its key or value is not UTF-8");
     } catch (IOException impossible) {
       throw new IllegalStateException(impossible);
     }
   }
 
-  static Pending failed(long offset, String error) {
-    return new Pending(offset, null, error, OVERHEAD_BYTES);
+  static Pending failed(Place place, String error) {
+    return new Pending(place, null, error, OVERHEAD_BYTES);
   }
 
   private static String textOf(byte[] bytes) throws CharacterCodingException {

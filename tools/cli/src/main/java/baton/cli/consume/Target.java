@@ -12,10 +12,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 
 /** The workflow that consumes a topic. */
 final class Target {
@@ -29,7 +31,7 @@ final class Target {
   sealed interface Answer {}
 
   /** It committed. */
-  record Reached(long offset, JsonNode failures) implements Answer {}
+  record Reached(boolean hasBegun, Place place, JsonNode failures) implements Answer {}
 
   /** It had no effect, and one of its records may be the reason. */
   record Failed(String error) implements Answer {}
@@ -43,6 +45,9 @@ final class Target {
   private final String topic;
   private final String topicId;
 
+  /** The code of compiler version 3 stores no epoch, and refuses a call that has one. */
+  private volatile boolean storesEpochs;
+
   Target(BatonClient client, String className, String method, String topic, String topicId) {
     this.client = client;
     this.className = className;
@@ -53,7 +58,12 @@ final class Target {
 
   /** The future fails with a {@link UsageException} if no other call could do better. */
   CompletableFuture<Answer> send(
-      Records.Action action, int partition, long from, long to, List<Pending> sent, String error) {
+      Records.Action action,
+      int partition,
+      Place from,
+      Place to,
+      List<Pending> sent,
+      String error) {
     return send(callOf(action, partition, from, to, sent, error));
   }
 
@@ -64,30 +74,62 @@ final class Target {
         .handle((reply, failure) -> reply == null ? answerTo(failure) : answerOf(reply));
   }
 
-  /** A call that changes nothing, and gives the partition's offset. */
-  Call<?> newOffsetQuery(int partition) {
-    return callOf(Records.Action.LIST, partition, Long.MAX_VALUE, Long.MAX_VALUE, List.of(), null);
+  /** A call that changes nothing, and gives the partition's place. */
+  Call<?> newPlaceQuery(int partition) {
+    Place noFailures = Place.at(Long.MAX_VALUE);
+    return callOf(Records.Action.LIST, partition, noFailures, noFailures, List.of(), null);
   }
 
   private Call<?> callOf(
-      Records.Action action, int partition, long from, long to, List<Pending> sent, String error) {
+      Records.Action action,
+      int partition,
+      Place from,
+      Place to,
+      List<Pending> sent,
+      String error) {
     ArrayNode arguments = JsonNodeFactory.instance.arrayNode();
     ObjectNode records = arguments.addObject();
     records.put("action", action.name()).put("topic", topic).put("topicId", topicId);
-    records.put("partition", partition).put("from", from).put("to", to);
+    records.put("partition", partition).put("from", from.offset()).put("to", to.offset());
+    if (storesEpochs) {
+      records.put("fromEpoch", from.epoch()).put("toEpoch", to.epoch());
+    }
     records.put("error", error == null ? null : shortened(error));
     ArrayNode entries = records.putArray("entries");
-    sent.forEach(each -> entries.add(each.entry()));
+    sent.forEach(each -> entries.addRawValue(new RawValue(each.entry())));
     return Call.named(className, null, method, arguments);
   }
 
-  /** Waits for a call without records, which must commit. */
+  /** Waits for a call without records, which must commit within the client's deadline. */
   Reached ask(Records.Action action, int partition, long from) {
-    return switch (await(send(action, partition, from, from, List.of(), null))) {
-      case Reached reached -> reached;
-      case Failed(String error) -> throw refusal(error);
-      case Unanswered(String reason, _) -> throw new UsageException("There was " + reason + ".");
-    };
+    return insist(
+        action,
+        partition,
+        Place.at(from),
+        Place.at(from),
+        null,
+        silence -> {
+          throw new UsageException(silence);
+        });
+  }
+
+  /** Repeats a call without records until it has committed, and tells of each silence. */
+  Reached insist(
+      Records.Action action,
+      int partition,
+      Place from,
+      Place to,
+      String error,
+      Consumer<String> silences) {
+    while (true) {
+      switch (await(send(action, partition, from, to, List.of(), error))) {
+        case Reached reached -> {
+          return reached;
+        }
+        case Failed(String reason) -> throw refusal(reason);
+        case Unanswered(String reason, _) -> silences.accept("There was " + reason + ".");
+      }
+    }
   }
 
   static Answer await(CompletableFuture<Answer> answer) {
@@ -119,7 +161,10 @@ final class Target {
           "The consumer's offsets are those of another topic named %s. To begin this one, give consume a new name."
               .formatted(topic));
     }
-    return new Reached(result.path("offset").asLong(), result.path("failures"));
+    JsonNode epoch = result.path("epoch");
+    storesEpochs = !epoch.isMissingNode();
+    Place place = new Place(result.path("offset").asLong(), epoch.isInt() ? epoch.asInt() : null);
+    return new Reached(knownId != null, place, result.path("failures"));
   }
 
   private static Answer answerTo(Throwable failure) {

@@ -1,174 +1,133 @@
 package baton.cli.consume;
 
 import baton.Records;
-import baton.client.BatonClient;
 import baton.command.UsageException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Properties;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
-/** Reads every partition of a topic, from the offsets that a consumer has stored. */
-public final class TopicFeeder implements AutoCloseable {
+/** Reads every partition of a topic, from the places that a consumer has stored. */
+final class TopicFeeder {
   private static final Duration IDLE_POLL = Duration.ofMillis(100);
   private static final long BUSY_POLL_MILLIS = 2;
-  private static final long DESCRIBE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long CHECK_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** These decide what runs, so no file may change them. It joins no group. */
-  private static final Map<String, String> FIXED =
-      Map.of(
-          ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed",
-          ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none",
-          ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
-          ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false",
-          ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000");
+  /** For all lanes together. Calls that are under way hold some copies besides. */
+  private static final long MAX_FETCHED_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  private final String topic;
-  private final Consumer<String> notes;
-  private final Admin admin;
+  private final Topic topic;
   private final KafkaConsumer<byte[], byte[]> kafka;
-  private final TopicDescription first;
   private final Target target;
+  private final FailedRecords failed;
+  private final boolean skipsLost;
+  private final Consumer<String> notes;
   private final Map<TopicPartition, Lane> lanes = new LinkedHashMap<>();
   private final Semaphore answers = new Semaphore(0);
+  private long checkedAtNanos = System.nanoTime();
+  private long checkCount;
 
-  /** Throws {@link KafkaException} if the brokers or the topic cannot be found. */
-  public TopicFeeder(
-      Properties settings,
-      String topic,
-      BatonClient client,
-      String className,
-      String method,
-      Consumer<String> notes)
-      throws InterruptedException {
+  TopicFeeder(
+      Topic topic,
+      KafkaConsumer<byte[], byte[]> kafka,
+      Target target,
+      FailedRecords failed,
+      boolean skipsLost,
+      Consumer<String> notes) {
     this.topic = topic;
+    this.kafka = kafka;
+    this.target = target;
+    this.failed = failed;
+    this.skipsLost = skipsLost;
     this.notes = notes;
-    Properties all = new Properties();
-    all.putAll(settings);
-    all.putAll(FIXED);
-    admin = Admin.create(settings);
-    try {
-      first = await(describe());
-      kafka = new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-    } catch (RuntimeException failure) {
-      admin.close(Duration.ZERO);
-      throw failure;
-    }
-    target = new Target(client, className, method, topic, first.topicId().toString());
   }
 
-  /**
-   * @param stopsAtTheEnd whether to return once all that the topic now has is consumed
-   * @param skipsLost whether to go on if the topic has dropped records that never ran
-   */
-  public void feed(boolean stopsAtTheEnd, boolean skipsLost) throws InterruptedException {
-    addLanes(first, skipsLost);
-    Map<TopicPartition, Long> ends = stopsAtTheEnd ? kafka.endOffsets(lanes.keySet()) : null;
-    KafkaFuture<TopicDescription> described = null;
-    long describedAtNanos = System.nanoTime();
-    while (ends == null
-        || ends.keySet().stream().anyMatch(each -> lanes.get(each).offset() < ends.get(each))) {
+  void feedForEver() throws InterruptedException {
+    addLanes();
+    while (true) {
       step();
-      if (described == null && System.nanoTime() - describedAtNanos > DESCRIBE_NANOS) {
-        described = describe();
-        lanes.values().forEach(Lane::checkOffsetIfIdle);
-      } else if (described != null && described.isDone()) {
-        try {
-          addLanes(await(described), skipsLost);
-        } catch (RetriableException passing) {
-          notes.accept("Kafka does not show the topic: " + passing.getMessage());
-        }
-        described = null;
-        describedAtNanos = System.nanoTime();
-      }
     }
   }
 
-  /** Gives each record that is listed as failed, with its partition, offset, time and error. */
-  public void listFailed(Consumer<JsonNode> lines) {
-    forEachFailed(
-        (partition, failure) -> {
-          ObjectNode line = JsonNodeFactory.instance.objectNode();
-          lines.accept(line.put("partition", partition.partition()).setAll((ObjectNode) failure));
-        });
+  /** Returns once all that the topic now has is consumed. It does not wait for Baton to start. */
+  void feedToTheEnd() throws InterruptedException {
+    var _ = target.ask(Records.Action.LIST, 0, Long.MAX_VALUE);
+    addLanes();
+    Map<TopicPartition, Long> ends;
+    do {
+      ends = topic.ask(() -> kafka.endOffsets(lanes.keySet()));
+      while (isBehind(ends)) {
+        step();
+      }
+    } while (!arePlacesInKafka());
   }
 
-  public void forgetFailed() {
-    forEachFailed(
-        (partition, failure) ->
-            target.ask(Records.Action.FORGET, partition.partition(), offsetOf(failure)));
+  private boolean isBehind(Map<TopicPartition, Long> ends) {
+    return ends.keySet().stream().anyMatch(each -> offsetOf(each) < ends.get(each));
   }
 
-  /** Runs each again, alone. Returns whether all have left the list. */
-  public boolean retryFailed() {
-    AtomicBoolean isEmptied = new AtomicBoolean(true);
-    forEachFailed(
-        (partition, failure) ->
-            retry(partition, offsetOf(failure))
-                .ifPresent(
-                    error -> {
-                      isEmptied.set(false);
-                      notes.accept(
-                          "Offset %d of partition %d stays listed: %s"
-                              .formatted(offsetOf(failure), partition.partition(), error));
-                    }));
-    return isEmptied.get();
-  }
-
-  @Override
-  public void close() {
-    admin.close(Duration.ZERO);
-    kafka.close();
+  /** A lane that begins at or beyond the end fetches nothing, so no poll has checked its place. */
+  private boolean arePlacesInKafka() throws InterruptedException {
+    Map<TopicPartition, Long> ends = topic.ask(() -> kafka.endOffsets(lanes.keySet()));
+    try {
+      for (TopicPartition partition : ends.keySet()) {
+        var _ = kafka.position(partition);
+        if (offsetOf(partition) > ends.get(partition)) {
+          throw new OffsetOutOfRangeException(Map.of(partition, offsetOf(partition)));
+        }
+      }
+      return true;
+    } catch (OffsetOutOfRangeException lacking) {
+      recoverFrom(lacking);
+      return false;
+    }
   }
 
   /** A poll cannot wait for answers too, so the two take turns while calls are under way. */
   private void step() throws InterruptedException {
-    lanes.forEach(
-        (partition, lane) -> {
-          long fetchedEnd = lane.fetchedEnd();
-          lane.advance(answers::release);
-          if (lane.fetchedEnd() != fetchedEnd) {
-            kafka.seek(partition, lane.fetchedEnd());
-          }
-          if (lane.isFull()) {
-            kafka.pause(List.of(partition));
-          } else {
-            kafka.resume(List.of(partition));
-          }
-        });
-    boolean isBusy = lanes.values().stream().anyMatch(Lane::isBusy);
-    ConsumerRecords<byte[], byte[]> records;
-    try {
-      records = kafka.poll(isBusy ? Duration.ZERO : IDLE_POLL);
-    } catch (OffsetOutOfRangeException gone) {
-      throw new UsageException(
-          "Kafka lacks the consumer's next offsets, %s. If it has dropped them, --skip-lost goes on after them."
-              .formatted(gone.offsetOutOfRangePartitions()),
-          gone);
+    if (System.nanoTime() - checkedAtNanos > CHECK_NANOS) {
+      topic.confirm();
+      checkIdleLanes();
     }
+    addLanes();
+    boolean isFull =
+        lanes.values().stream().mapToLong(Lane::fetchedBytes).sum() >= MAX_FETCHED_BYTES;
+    for (var each : lanes.entrySet()) {
+      advance(each.getKey());
+      if (isFull || each.getValue().isFull()) {
+        kafka.pause(List.of(each.getKey()));
+      } else {
+        kafka.resume(List.of(each.getKey()));
+      }
+    }
+    boolean isBusy = lanes.values().stream().anyMatch(Lane::isBusy);
+    try {
+      if (!fetch(isBusy ? Duration.ZERO : IDLE_POLL) && isBusy) {
+        var _ = answers.tryAcquire(BUSY_POLL_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    } catch (OffsetOutOfRangeException lacking) {
+      recoverFrom(lacking);
+    }
+    answers.drainPermits();
+  }
+
+  /** Returns whether any lane got further. */
+  private boolean fetch(Duration patience) throws InterruptedException {
+    ConsumerRecords<byte[], byte[]> records = kafka.poll(patience);
+    if (records.nextOffsets().isEmpty()) {
+      return false;
+    }
+    topic.confirm();
     records
         .nextOffsets()
         .forEach(
@@ -177,95 +136,132 @@ public final class TopicFeeder implements AutoCloseable {
                     .get(partition)
                     .add(
                         records.records(partition).stream().map(Pending::of).toList(),
-                        next.offset()));
-    if (isBusy && records.isEmpty()) {
-      var _ = answers.tryAcquire(BUSY_POLL_MILLIS, TimeUnit.MILLISECONDS);
-    }
-    answers.drainPermits();
+                        Place.of(next)));
+    return true;
   }
 
-  private void addLanes(TopicDescription described, boolean skipsLost) {
-    if (!described.topicId().equals(first.topicId())) {
-      throw new UsageException("The topic " + topic + " has been deleted, and made anew.");
-    }
-    for (int number = lanes.size(); number < described.partitions().size(); number++) {
-      TopicPartition partition = new TopicPartition(topic, number);
-      long oldest = kafka.beginningOffsets(List.of(partition)).get(partition);
-      long offset = target.ask(Records.Action.BEGIN, number, oldest).offset();
-      if (offset < oldest && skipsLost) {
-        String error = "Kafka dropped the offsets up to " + (oldest - 1) + " before they ran";
-        var _ =
-            Target.await(
-                target.send(Records.Action.SKIP, number, offset, oldest, List.of(), error));
-        offset = target.ask(Records.Action.BEGIN, number, oldest).offset();
-      }
-      lanes.put(partition, new Lane(target, number, offset, notes));
-      kafka.assign(lanes.keySet());
-      kafka.seek(partition, offset);
+  /**
+   * One lane in turn asks under a new ID, since a new name changes the answer and takes no reply
+   * away. A lane that finds a change has all the others ask anew.
+   */
+  private void checkIdleLanes() {
+    new ArrayList<>(lanes.values()).get((int) (checkCount++ % lanes.size())).forgetQuery();
+    lanes.values().forEach(Lane::checkPlaceIfIdle);
+    checkedAtNanos = System.nanoTime();
+  }
+
+  private void advance(TopicPartition partition) throws InterruptedException {
+    if (lanes.get(partition).advance(answers::release).orElse(null) instanceof Target.Reached at) {
+      lanes.values().forEach(Lane::forgetQuery);
+      goOnFrom(partition, at);
     }
   }
 
-  private void forEachFailed(BiConsumer<TopicPartition, JsonNode> visitor) {
-    for (int number = 0; number < first.partitions().size(); number++) {
-      JsonNode page = target.ask(Records.Action.LIST, number, 0).failures();
-      while (!page.isEmpty()) {
-        for (JsonNode failure : page) {
-          visitor.accept(new TopicPartition(topic, number), failure);
-        }
-        long next = offsetOf(page.get(page.size() - 1)) + 1;
-        page = target.ask(Records.Action.LIST, number, next).failures();
+  private void addLanes() throws InterruptedException {
+    List<TopicPartition> partitions = topic.partitions();
+    if (partitions.size() > lanes.size()) {
+      kafka.assign(partitions);
+      for (TopicPartition partition : partitions.subList(lanes.size(), partitions.size())) {
+        goOnFrom(partition, storedPlaceOf(partition));
       }
     }
   }
 
-  /** Returns why it has not run. */
-  private Optional<String> retry(TopicPartition partition, long offset) {
-    Pending record = fetch(partition, offset);
-    if (record.error() != null) {
-      return Optional.of(record.error());
-    }
-    int number = partition.partition();
-    var answer = target.send(Records.Action.RETRY, number, offset, offset, List.of(record), null);
-    return switch (Target.await(answer)) {
-      case Target.Reached _ -> Optional.empty();
-      case Target.Failed(String error) -> Optional.of(error);
-      case Target.Unanswered(String reason, _) ->
-          throw new UsageException("There was " + reason + ".");
-    };
-  }
-
-  private Pending fetch(TopicPartition partition, long offset) {
-    kafka.assign(List.of(partition));
-    kafka.seek(partition, offset);
-    try {
-      while (kafka.position(partition) == offset
-          && offset < kafka.endOffsets(List.of(partition)).get(partition)) {
-        for (ConsumerRecord<byte[], byte[]> record : kafka.poll(IDLE_POLL)) {
-          if (record.offset() == offset) {
-            return Pending.of(record);
-          }
-        }
-      }
-    } catch (OffsetOutOfRangeException _) {
-      // It is gone, as after a compaction.
-    }
-    return Pending.failed(offset, "Kafka no longer has it");
-  }
-
-  private KafkaFuture<TopicDescription> describe() {
-    return admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
-  }
-
-  private static TopicDescription await(KafkaFuture<TopicDescription> described)
+  /** A lane runs only what was fetched from its own place, so each other place gets a new one. */
+  private void goOnFrom(TopicPartition partition, Target.Reached stored)
       throws InterruptedException {
-    try {
-      return described.get();
-    } catch (ExecutionException failed) {
-      throw failed.getCause() instanceof KafkaException cause ? cause : new KafkaException(failed);
+    Place place = stored.hasBegun() ? stored.place() : begin(partition);
+    lanes.put(partition, new Lane(target, partition.partition(), place, notes));
+    kafka.seek(partition, place.toPosition());
+  }
+
+  /**
+   * A new name begins every partition at its oldest record. It begins the first one last, so that
+   * one stands for the topic: a partition that comes afterwards is owed all its records.
+   */
+  private Place begin(TopicPartition partition) throws InterruptedException {
+    List<TopicPartition> partitions = topic.partitions();
+    if (!storedPlaceOf(partitions.getFirst()).hasBegun()) {
+      Map<TopicPartition, Long> oldest = topic.ask(() -> kafka.beginningOffsets(partitions));
+      for (TopicPartition each : partitions.reversed()) {
+        Place start = Place.at(oldest.get(each));
+        var _ = await(Records.Action.BEGIN, each, start, start, null);
+      }
+    }
+    return await(Records.Action.BEGIN, partition, Place.at(0), Place.at(0), null).place();
+  }
+
+  /** What was fetched runs first. Only a stored place that Kafka lacks is a loss. */
+  private void recoverFrom(OffsetOutOfRangeException lacking) throws InterruptedException {
+    for (var each : lacking.offsetOutOfRangePartitions().entrySet()) {
+      TopicPartition partition = each.getKey();
+      do {
+        lanes.get(partition).awaitAnswer();
+        advance(partition);
+      } while (lanes.get(partition).isBusy());
+      Place own = lanes.get(partition).place();
+      Target.Reached stored = storedPlaceOf(partition);
+      if (stored.hasBegun() && stored.place().mayBe(own) && own.offset() == each.getValue()) {
+        OffsetAndMetadata divergence =
+            lacking instanceof LogTruncationException cut
+                ? cut.divergentOffsets().get(partition)
+                : null;
+        stored = passLoss(partition, stored.place(), divergence);
+      }
+      goOnFrom(partition, stored);
     }
   }
 
-  private static long offsetOf(JsonNode failure) {
-    return failure.path("offset").asLong();
+  /**
+   * @param divergence where Kafka's history parts from the consumer's, or null if it does not say
+   */
+  private Target.Reached passLoss(
+      TopicPartition partition, Place stored, OffsetAndMetadata divergence)
+      throws InterruptedException {
+    List<TopicPartition> one = List.of(partition);
+    long oldest = topic.ask(() -> kafka.beginningOffsets(one)).get(partition);
+    if (divergence == null && stored.offset() < oldest) {
+      requireSkipsLost(
+          "Kafka has dropped the offsets %d to %d of partition %d before they ran"
+              .formatted(stored.offset(), oldest - 1, partition.partition()),
+          "after them");
+      String error = "Kafka dropped the offsets up to " + (oldest - 1) + " before they ran";
+      return await(Records.Action.SKIP, partition, stored, Place.at(oldest), error);
+    }
+    long end = topic.ask(() -> kafka.endOffsets(one)).get(partition);
+    Place next =
+        divergence == null ? Place.at(Math.min(end, stored.offset())) : Place.of(divergence);
+    requireSkipsLost(
+        ("Kafka has lost the end of partition %d, which the consumer had run up to offset %d."
+                + " Other records get the offsets from %d on%s")
+            .formatted(
+                partition.partition(),
+                stored.offset() - 1,
+                next.offset(),
+                divergence == null ? ", and Kafka cannot tell whether earlier ones do too" : ""),
+        "with those");
+    failed.forgetLost(partition, next.offset());
+    return await(Records.Action.RUN, partition, stored, next, null);
+  }
+
+  private void requireSkipsLost(String loss, String whereItGoesOn) {
+    if (!skipsLost) {
+      throw new UsageException("%s. --skip-lost goes on %s.".formatted(loss, whereItGoesOn));
+    }
+    notes.accept(loss + ".");
+  }
+
+  private Target.Reached storedPlaceOf(TopicPartition partition) {
+    Place noFailures = Place.at(Long.MAX_VALUE);
+    return await(Records.Action.LIST, partition, noFailures, noFailures, null);
+  }
+
+  private Target.Reached await(
+      Records.Action action, TopicPartition partition, Place from, Place to, String error) {
+    return target.insist(action, partition.partition(), from, to, error, notes);
+  }
+
+  private long offsetOf(TopicPartition partition) {
+    return lanes.get(partition).place().offset();
   }
 }

@@ -1,6 +1,6 @@
 package baton.cli.remote;
 
-import baton.cli.consume.TopicFeeder;
+import baton.cli.consume.TopicConsumer;
 import baton.client.BatonClient;
 import baton.client.ClientSettings;
 import baton.command.KafkaProperties;
@@ -59,7 +59,7 @@ public final class ConsumeCommand implements Callable<Integer> {
   @Option(
       names = "--skip-lost",
       description =
-          "If Kafka has dropped records that never ran, list that as a failure and go on.")
+          "Go on if Kafka has dropped records that never ran, or has lost a partition's end.")
   boolean skipsLost;
 
   @Option(
@@ -81,15 +81,15 @@ public final class ConsumeCommand implements Callable<Integer> {
     ClientSettings settings = connection.settings(TokenFiles.CALL_VARIABLE).withDeadline(timeout);
     PrintWriter notes = spec.commandLine().getErr();
     try (BatonClient client = new BatonClient(settings);
-        TopicFeeder feeder =
-            new TopicFeeder(
+        TopicConsumer consumer =
+            new TopicConsumer(
                 kafkaSettings(),
                 topic,
                 client,
                 classAndMethod[0],
                 classAndMethod[1],
                 note -> notes.println(PrintedText.ofKey(note)))) {
-      return run(feeder) ? 0 : 1;
+      return run(consumer) ? 0 : 1;
     } catch (KafkaException failure) {
       Throwable reason = failure.getCause() == null ? failure : failure.getCause();
       throw new UsageException(
@@ -98,14 +98,15 @@ public final class ConsumeCommand implements Callable<Integer> {
     }
   }
 
-  private boolean run(TopicFeeder feeder) throws InterruptedException {
+  private boolean run(TopicConsumer consumer) throws InterruptedException {
     switch (failed) {
-      case null -> feeder.feed(isOnce, skipsLost);
+      case null -> consumer.feed(isOnce, skipsLost);
       case list ->
-          feeder.listFailed(line -> spec.commandLine().getOut().println(PrintedText.ofJson(line)));
-      case forget -> feeder.forgetFailed();
+          consumer.listFailed(
+              line -> spec.commandLine().getOut().println(PrintedText.ofJson(line)));
+      case forget -> consumer.forgetFailed();
       case retry -> {
-        return feeder.retryFailed();
+        return consumer.retryFailed();
       }
     }
     return true;

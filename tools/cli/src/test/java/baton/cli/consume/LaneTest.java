@@ -30,6 +30,7 @@ class LaneTest {
   private HttpServer worker;
   private BatonClient client;
   private Lane lane;
+  private Target.Reached elsewhere;
 
   @BeforeEach
   void start() throws IOException {
@@ -37,7 +38,7 @@ class LaneTest {
     worker.createContext("/v1/batch", this::answer);
     worker.start();
     client = BatonClient.connect("http://127.0.0.1:" + worker.getAddress().getPort());
-    lane = new Lane(new Target(client, "Box", "fill", "topic", "id"), 0, storedOffset, _ -> {});
+    lane = new Lane(new Target(client, "Box", "fill", "topic", "id"), 0, Place.at(7), _ -> {});
   }
 
   @AfterEach
@@ -51,25 +52,26 @@ class LaneTest {
     checkOffset();
     checkOffset();
     assertThat(replies).hasSize(1);
-    assertThat(lane.offset()).isEqualTo(7);
+    assertThat(elsewhere).isNull();
 
     replies.clear();
     storedOffset = 3;
     checkOffset();
 
-    assertThat(List.of(lane.offset(), lane.fetchedEnd())).containsOnly(3L);
+    assertThat(elsewhere.place()).isEqualTo(Place.at(3));
   }
 
   @Test
   void aReplyFromBeforeTheLastRecordIsNeverUsed() throws Exception {
     checkOffset();
     storedOffset = 8;
-    lane.add(List.of(Pending.failed(7, "unfit")), 8);
+    lane.add(List.of(Pending.failed(Place.at(7), "unfit")), Place.at(8));
     awaitIdle();
 
     checkOffset();
 
-    assertThat(lane.offset()).isEqualTo(8);
+    assertThat(lane.place()).isEqualTo(Place.at(8));
+    assertThat(elsewhere).isNull();
   }
 
   @Test
@@ -81,18 +83,18 @@ class LaneTest {
     checkOffset();
     checkOffset();
 
-    assertThat(lane.offset()).isEqualTo(3);
+    assertThat(elsewhere.place()).isEqualTo(Place.at(3));
   }
 
   private void checkOffset() throws Exception {
-    lane.checkOffsetIfIdle();
+    lane.checkPlaceIfIdle();
     awaitIdle();
   }
 
   private void awaitIdle() throws Exception {
     Await.until(
         () -> {
-          lane.advance(() -> {});
+          lane.advance(() -> {}).ifPresent(reached -> elsewhere = reached);
           return !lane.isBusy();
         });
   }
@@ -109,7 +111,7 @@ class LaneTest {
 
   private ObjectNode newReply(String id) {
     ObjectNode reply = JSON.createObjectNode().put("id", id).put("status", "committed");
-    reply.putObject("result").put("offset", storedOffset);
+    reply.putObject("result").put("topicId", "id").put("offset", storedOffset);
     return reply;
   }
 }
