@@ -80,7 +80,14 @@ public final class IndexKeys {
 
   /** An encoded key or path for people, with commas between parts and a slash before a group. */
   public static String textOf(String encoded) {
-    return new Decoder(encoded).all();
+    return new Decoder(encoded, false).all();
+  }
+
+  /** The same, but if it has several parts, a backslash precedes each separator within one. */
+  public static String escapedTextOf(String encoded) {
+    Decoder first = new Decoder(encoded, false);
+    String alone = encoded.isEmpty() ? "" : first.part(encoded.charAt(first.at++)).toString();
+    return first.at == encoded.length() ? alone : new Decoder(encoded, true).all();
   }
 
   /** It uses modified UTF-8, since a key may hold a lone surrogate. */
@@ -113,10 +120,12 @@ public final class IndexKeys {
 
   private static final class Decoder {
     private final String encoded;
+    private final boolean escapes;
     private int at;
 
-    Decoder(String encoded) {
+    Decoder(String encoded, boolean escapes) {
       this.encoded = encoded;
+      this.escapes = escapes;
     }
 
     String all() {
@@ -134,8 +143,15 @@ public final class IndexKeys {
         case NUMBER -> number();
         case DATE -> LocalDate.ofEpochDay(number());
         case INSTANT -> Instant.ofEpochSecond(number(), number());
-        default -> text();
+        default -> escapes ? escaped(text(), kind) : text();
       };
+    }
+
+    /** An entity's first slash is its own, since no class has one in its name. */
+    private static String escaped(String text, char kind) {
+      int start = kind == ENTITY ? text.indexOf('/') + 1 : 0;
+      String rest = text.substring(start).replace("\\", "\\\\");
+      return text.substring(0, start) + rest.replace("/", "\\/").replace(",", "\\,");
     }
 
     private long number() {

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * A PostgreSQL on loopback, where only the user {@code admin} needs no password. A test that needs
  * it is skipped where there is none.
  */
-final class PostgresServer implements AutoCloseable {
+public final class PostgresServer implements AutoCloseable {
   /** PostgreSQL refuses to run as root. */
   private static final List<String> AS_OWNER =
       System.getProperty("user.name").equals("root")
@@ -33,7 +33,7 @@ final class PostgresServer implements AutoCloseable {
   private final Path programs = findPrograms();
   private final Path folder = Files.createTempDirectory("baton-postgres-");
 
-  PostgresServer() throws Exception {
+  public PostgresServer() throws Exception {
     if (!AS_OWNER.isEmpty()) {
       Files.setOwner(
           folder,
@@ -50,12 +50,21 @@ final class PostgresServer implements AutoCloseable {
     return "postgresql://%s@127.0.0.1:%d/postgres".formatted(user, port);
   }
 
+  public Connection connect() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/postgres?user=admin".formatted(port));
+  }
+
   /** Each row has its values with bars between them. */
-  List<String> query(String sql) throws SQLException {
-    String url = "jdbc:postgresql://127.0.0.1:%d/postgres?user=admin".formatted(port);
+  public List<String> query(String sql) throws SQLException {
+    try (Connection connection = connect()) {
+      return query(connection, sql);
+    }
+  }
+
+  static List<String> query(Connection connection, String sql) throws SQLException {
     List<String> lines = new ArrayList<>();
-    try (Connection connection = DriverManager.getConnection(url);
-        Statement statement = connection.createStatement()) {
+    try (Statement statement = connection.createStatement()) {
       statement.execute("SET timezone = 'UTC'");
       if (statement.execute(sql)) {
         for (ResultSet rows = statement.getResultSet(); rows.next(); ) {

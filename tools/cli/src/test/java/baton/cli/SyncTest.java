@@ -2,6 +2,7 @@ package baton.cli;
 
 import static baton.cli.DevProcess.request;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.cli.sync.DatabaseUrl;
 import baton.cli.sync.SqlSync;
@@ -15,6 +16,8 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -115,6 +118,24 @@ class SyncTest {
           for (int each : characters) text.append((char) each);
           new Odd(text.toString());
         }
+      }
+      """;
+
+  private static final String CARD =
+      """
+      import baton.*;
+      import java.math.*;
+      import java.time.*;
+      public class Card extends Entity {
+        record Use(int cents«¦, int bonus») { «¦@Migration(2) Use(int cents) { this(cents, 0); }» }
+        static final Index<Use> USES = Index.named("uses");
+        static final Index<LocalDateTime> ENDS = Index.named("ends");
+        «int¦long» cents = 100;
+        «¦int bonus = 5;»
+        BigInteger serial = BigInteger.TEN.pow(400);
+        LocalDateTime end = LocalDate.of(2027, 12, 31).atTime(LocalTime.MAX);
+        Card(String key) { super(key); USES.put(key, new Use(1«¦, 2»)); ENDS.put(key, end); }
+        @Workflow public static void issue(String key) { new Card(key); }
       }
       """;
 
@@ -226,6 +247,133 @@ class SyncTest {
       assertThat(postgres.query("SELECT * FROM baton.mine")).hasSize(3);
       Await.until(() -> syncOutput().contains("Loaded Note, Purse anew"));
     }
+  }
+
+  @Test
+  void aLargeNumberAndTheEndOfADayStayWhatTheyAre() throws Exception {
+    try (DevProcess dev = new DevProcess(card("$1"), data, QUICK)) {
+      commit(dev, "Card", "issue", "a");
+      syncOnce();
+    }
+
+    assertThat(postgres.query("SELECT serial = 1e400, \"end\" FROM baton.\"Card\""))
+        .containsExactly("t|2027-12-31 23:59:59.999999");
+    assertThat(postgres.query("SELECT value FROM baton.index_ends"))
+        .containsExactly("2027-12-31 23:59:59.999999");
+  }
+
+  @Test
+  void separatorsWithinThePartsOfAGroupOrAKeyAreEscaped() throws Exception {
+    String source =
+        """
+        import baton.*;
+        import java.util.List;
+        public class Sales {
+          static final Index<Long> SALES = Index.named("sales");
+          @Workflow public static void add(String a, String b) {
+            SALES.of(a).of(b).put(List.of(a, b), 1L);
+            SALES.of(a).put(b, 1L);
+          }
+        }
+        """;
+    try (DevProcess dev = new DevProcess(application("Sales", source), data, QUICK)) {
+      commit(dev, "Sales", "add", "a/b, c", "d");
+      commit(dev, "Sales", "add", "a", "b, c/d");
+      syncOnce();
+    }
+
+    assertThat(postgres.query("SELECT \"group\", key FROM baton.index_sales"))
+        .containsExactlyInAnyOrder(
+            "a\\/b\\, c/d|a\\/b\\, c, d", "a/b\\, c\\/d|a, b\\, c\\/d", "a/b, c|d", "a|b, c/d");
+  }
+
+  @Test
+  void aSnapshotFromBeforeADeployGetsItsOwnValuesOrAnErrorEvenIfTheSyncIsKilled() throws Exception {
+    try (DevProcess dev = new DevProcess(card("$1"), data, QUICK)) {
+      commit(dev, "Card", "issue", "a");
+      syncOnce();
+    }
+    try (DevProcess dev = new DevProcess(card("$2"), data, QUICK);
+        Connection earliest = newReport()) {
+      long position = commit(dev, "Card", "issue", "b");
+      startSync(data);
+      Await.until(() -> syncOutput().matches("(?s).*(older transactions|anew).*"));
+      try (Connection ofWidened = newReport();
+          Connection ofAdded = newReport();
+          Connection ofView = newReport()) {
+        assertThat(PostgresServer.query(earliest, "SELECT sum(cents) FROM baton.\"Card\""))
+            .containsExactly("100");
+        earliest.commit();
+        await(position);
+
+        assertThat(PostgresServer.query(ofWidened, "SELECT key, cents FROM baton.\"Card\""))
+            .containsExactly("a|100");
+        ofWidened.commit();
+        killSync();
+        startSync(data);
+        Await.until(() -> syncOutput().contains("older transactions"));
+        assertThatThrownBy(() -> PostgresServer.query(ofView, "SELECT bonus FROM baton.index_uses"))
+            .hasMessageContaining("a deploy has changed this view");
+        assertThatThrownBy(() -> PostgresServer.query(ofAdded, "SELECT bonus FROM baton.\"Card\""))
+            .hasMessageContaining("does not exist");
+      }
+
+      await(commit(dev, "Card", "issue", "c"));
+      assertThat(postgres.query("SELECT sum(cents), sum(bonus) FROM baton.\"Card\""))
+          .containsExactly("300|15");
+      assertThat(postgres.query("SELECT sum(bonus) FROM baton.index_uses")).containsExactly("4");
+    }
+  }
+
+  @Test
+  void aDeployKeepsUsersIndexesGrantsAndViewsOrStops() throws Exception {
+    postgres.query("CREATE ROLE analyst; CREATE PUBLICATION everything FOR ALL TABLES");
+    try (DevProcess dev = new DevProcess(card("$1"), data, QUICK)) {
+      commit(dev, "Card", "issue", "a");
+      syncOnce();
+    }
+    postgres.query(
+        """
+        CREATE INDEX by_cents ON baton."Card" (cents); ALTER TABLE baton."Card" ADD CHECK (cents > 0);
+        GRANT SELECT (cents) ON baton."Card" TO analyst; GRANT SELECT ON baton.index_uses TO analyst;
+        CREATE VIEW baton.revenue AS SELECT sum(cents) FROM baton.index_uses
+        """);
+    try (DevProcess dev = new DevProcess(card("$2"), data, QUICK)) {
+      commit(dev, "Card", "issue", "b");
+      syncOnce();
+    }
+
+    assertThat(
+            postgres.query(
+                """
+                SELECT to_regclass('baton.by_cents') IS NOT NULL,
+                  EXISTS (SELECT FROM pg_constraint WHERE conname = 'Card_cents_check'),
+                  has_column_privilege('analyst', 'baton."Card"', 'cents', 'SELECT'),
+                  has_table_privilege('analyst', 'baton.index_uses', 'SELECT'), * FROM baton.revenue
+                """))
+        .containsExactly("t|t|t|t|2");
+
+    postgres.query("CREATE INDEX by_bonus ON baton.\"Card\" (bonus); DROP PUBLICATION everything");
+    Path renamed =
+        application(
+            "Card",
+            edited(CARD, "$2").replace("int bonus = 5", "@Renamed(\"bonus\") int extra = 5"));
+    try (DevProcess dev = new DevProcess(renamed, data, QUICK)) {
+      commit(dev, "Card", "issue", "c");
+      assertThat(runOnce().errors()).contains("index baton.by_bonus");
+      postgres.query("DROP INDEX baton.by_bonus");
+      syncOnce();
+    }
+    assertThat(postgres.query("SELECT sum(extra) FROM baton.\"Card\"")).containsExactly("15");
+  }
+
+  /** A transaction that has its snapshot, and has yet to touch a table of entities. */
+  private static Connection newReport() throws SQLException {
+    Connection report = postgres.connect();
+    report.setAutoCommit(false);
+    report.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    PostgresServer.query(report, "SELECT position FROM baton.sync_position");
+    return report;
   }
 
   @Test
@@ -437,7 +585,15 @@ class SyncTest {
   }
 
   private Path shop(String edit) throws Exception {
-    return application("Shop", SHOP.replaceAll("«([^¦]*)¦([^»]*)»", edit));
+    return application("Shop", edited(SHOP, edit));
+  }
+
+  private Path card(String edit) throws Exception {
+    return application("Card", edited(CARD, edit));
+  }
+
+  private static String edited(String source, String edit) {
+    return source.replaceAll("«([^¦]*)¦([^»]*)»", edit);
   }
 
   private Path application(String name, String source) throws Exception {

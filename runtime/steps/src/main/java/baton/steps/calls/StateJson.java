@@ -166,8 +166,7 @@ public final class StateJson {
       case Optional<?> _, OptionalInt _, OptionalLong _, OptionalDouble _ ->
           write(Optionals.valueIn(value), argumentOf(declared, 0));
       case Number number when hasTooManyDigits(number) -> json.writeString(CUT);
-      case Number number
-          when !StoredClasses.isOwn(number.getClass()) && Double.isFinite(number.doubleValue()) ->
+      case Number number when !StoredClasses.isOwn(number.getClass()) && isFinite(number) ->
           json.writeNumber(number.toString());
       default -> {
         if (valuesLeft < 0 || path.size() > length.deepest || !path.add(value)) {
@@ -178,6 +177,13 @@ public final class StateJson {
         }
       }
     }
+  }
+
+  /** A {@code BigInteger} or a {@code BigDecimal} always is, though it may exceed every double. */
+  private static boolean isFinite(Number number) {
+    return number instanceof BigInteger
+        || number instanceof BigDecimal
+        || Double.isFinite(number.doubleValue());
   }
 
   /** Whether it may stand for several enums. A type variable is mostly given one. */

@@ -48,6 +48,7 @@ public final class DatabaseUrl {
     PGProperty.PASSWORD.set(properties, password);
     PGProperty.APPLICATION_NAME.set(properties, "baton sync");
     PGProperty.TCP_KEEP_ALIVE.set(properties, true);
+    PGProperty.SOCKET_FACTORY.set(properties, ProbingSockets.class.getName());
   }
 
   Connection connect() throws SQLException {

@@ -51,7 +51,8 @@ record Layout(List<Table> tables, List<View> views) {
               new Column("", "group", SqlType.TEXT),
               new Column("", "keys", SqlType.JSONB),
               new Column("", "values", SqlType.JSONB),
-              new Column("", "children", SqlType.JSONB)));
+              new Column("", "children", SqlType.JSONB)),
+          Table.CURRENT_FORM);
 
   /** The member is its name in the feed's JSON. */
   record Column(String member, String name, SqlType type) {
@@ -60,8 +61,29 @@ record Layout(List<Table> tables, List<View> views) {
     }
   }
 
-  /** Each also has a key. */
-  record Table(String typeName, String name, List<Column> columns) {
+  /**
+   * Each also has a key.
+   *
+   * @param form how its values are written. A table of another form is loaded anew
+   */
+  record Table(String typeName, String name, List<Column> columns, int form) {
+    static final int CURRENT_FORM = 1;
+
+    Optional<Column> columnNamed(String wanted) {
+      return columns.stream().filter(column -> column.name().equals(wanted)).findAny();
+    }
+
+    List<Column> lackingIn(Table other) {
+      return columns.stream().filter(column -> !other.columns.contains(column)).toList();
+    }
+
+    /** Whether it has that field, in a type whose values the wider column holds exactly. */
+    boolean widensTo(Column wider) {
+      return columnNamed(wider.name())
+          .filter(own -> own.member().equals(wider.member()) && own.type().widensTo(wider.type()))
+          .isPresent();
+    }
+
     /** For a {@code CREATE TABLE}. Keys compare by their bytes, which is quickest. */
     String definitions() {
       return "key text COLLATE \"C\""
@@ -78,7 +100,10 @@ record Layout(List<Table> tables, List<View> views) {
         program.declaredTypes().stream().sorted(Comparator.comparing(EntityType::name)).toList()) {
       tables.add(
           new Table(
-              type.name(), freeName(type.name(), taken), columnsOf(type, program.classOf(type))));
+              type.name(),
+              freeName(type.name(), taken),
+              columnsOf(type, program.classOf(type)),
+              Table.CURRENT_FORM));
     }
 
     String entries =
@@ -101,29 +126,8 @@ record Layout(List<Table> tables, List<View> views) {
     return new Layout(tables, views);
   }
 
-  /** The statements that make that table from what this layout has, or from nothing. */
-  List<String> statementsFor(Table next, String schema) {
-    String name = identifier(schema) + "." + identifier(next.name());
-    Optional<Table> old = tableNamed(next.name());
-    List<String> statements = new ArrayList<>();
-    // The room lets an update stay on its page, where it needs no new entry in an index.
-    statements.add(
-        "CREATE TABLE %s %s (%s, PRIMARY KEY (key)) WITH (fillfactor = 85)"
-            .formatted(old.isPresent() ? "IF NOT EXISTS" : "", name, next.definitions()));
-    if (old.isEmpty() && next.equals(NODE_TABLE)) {
-      statements.add("CREATE INDEX ON %s (name, \"group\")".formatted(name));
-    }
-    List<Column> before = old.orElse(next).columns();
-    before.stream()
-        .filter(column -> !next.columns().contains(column))
-        .map(
-            column -> "ALTER TABLE %s DROP IF EXISTS %s".formatted(name, identifier(column.name())))
-        .forEach(statements::add);
-    next.columns().stream()
-        .filter(column -> !before.contains(column))
-        .map(column -> "ALTER TABLE %s ADD %s".formatted(name, column.definition()))
-        .forEach(statements::add);
-    return statements;
+  Optional<View> viewNamed(String name) {
+    return views.stream().filter(view -> view.name().equals(name)).findAny();
   }
 
   Optional<Table> tableNamed(String name) {

@@ -188,13 +188,14 @@ final class Rows {
   private static void readPath(String path, String[] values) {
     int end = path.indexOf(END_OF_NAME);
     String name = IndexKeys.textOf(end < 0 ? path : path.substring(0, end + 1));
-    String group = end < 0 ? "" : IndexKeys.textOf(path.substring(end + END_OF_NAME.length()));
+    String group =
+        end < 0 ? "" : IndexKeys.escapedTextOf(path.substring(end + END_OF_NAME.length()));
     values[0] = SqlText.storable(name, Layout.MAX_INDEX_NAME_BYTES);
     values[1] = SqlText.storable(group, SqlText.MAX_KEY_BYTES);
   }
 
   private static String jsonOfKey(String encoded) {
-    String text = SqlText.storable(IndexKeys.textOf(encoded));
+    String text = SqlText.storable(IndexKeys.escapedTextOf(encoded));
     return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
   }
 }

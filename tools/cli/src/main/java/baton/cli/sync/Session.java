@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** One connection to the database, with the changes that it has staged. */
 final class Session implements AutoCloseable {
@@ -36,13 +37,16 @@ final class Session implements AutoCloseable {
 
   private final Connection connection;
   private final Statement statement;
+  private final Statements sql;
+  private final TableChanges tables;
   private final String schema;
   private final String positionTable;
   private final String owner;
   final Staging staging;
 
   /** The owner is the same for all sessions of one process, and for no other's. */
-  Session(DatabaseUrl url, String schema, String owner) throws SQLException {
+  Session(DatabaseUrl url, String schema, String owner, Consumer<String> notes)
+      throws SQLException {
     this.schema = schema;
     this.owner = literal(owner);
     positionTable = identifier(schema) + "." + Layout.POSITION;
@@ -50,7 +54,8 @@ final class Session implements AutoCloseable {
     try {
       statement = connection.createStatement();
       statement.setEscapeProcessing(false);
-      statement.execute(SETTINGS);
+      sql = new Statements(statement);
+      sql.run(SETTINGS);
       if (!textOf("SHOW server_encoding").orElseThrow().equals("UTF8")) {
         throw new SyncRefused("The database must have the encoding UTF8.");
       }
@@ -58,6 +63,7 @@ final class Session implements AutoCloseable {
       connection.close();
       throw failure;
     }
+    tables = new TableChanges(sql, schema, notes);
     staging = new Staging(connection, statement, schema);
   }
 
@@ -83,6 +89,11 @@ final class Session implements AutoCloseable {
 
   /** From now on, any other sync into this schema fails. */
   void claim() throws SQLException {
+    // A table with no key needs this before a database that publishes its changes lets it change.
+    String identity = "SELECT relreplident FROM pg_class WHERE oid = %s::regclass";
+    if (!sql.textsOf(identity.formatted(literal(positionTable))).contains("f")) {
+      sql.run("ALTER TABLE %s REPLICA IDENTITY FULL".formatted(positionTable));
+    }
     statement.execute("UPDATE %s SET owner = %s".formatted(positionTable, owner));
   }
 
@@ -92,13 +103,23 @@ final class Session implements AutoCloseable {
     }
   }
 
+  /** Completes what a sync that was killed amid a deploy has left. */
+  void finishChanges(Layout layout) throws SQLException {
+    tables.finish(layout);
+  }
+
   /**
    * Takes the database from one to the other in one transaction, with what has been staged.
    *
    * @param reloadedTypes those whose whole state has been staged, and not only its changes
    */
   void apply(Progress from, Progress to, Set<String> reloadedTypes) throws SQLException {
-    statement.execute("BEGIN");
+    boolean keepsLayout = to.layout().equals(from.layout());
+    if (!keepsLayout) {
+      requireClaim();
+      tables.prepare(from.layout(), to.layout());
+    }
+    sql.run("BEGIN");
     String update =
         """
         UPDATE %s SET position = %s, mark = %s, time = %s, release = %s%s
@@ -110,7 +131,7 @@ final class Session implements AutoCloseable {
                 literal(to.mark().toString()),
                 literal(Instant.ofEpochMilli(to.timeMillis()).toString()),
                 to.release(),
-                to.layout().equals(from.layout()) ? "" : ", layout = " + jsonOf(to.layout()),
+                keepsLayout ? "" : ", layout = " + jsonOf(to.layout()),
                 owner,
                 literal(from.mark().toString()),
                 from.release());
@@ -118,17 +139,21 @@ final class Session implements AutoCloseable {
       throw new SQLException("Another has moved " + positionTable, SERIALIZATION_FAILURE);
     }
     // Altering a table shuts its readers out until the commit, so those tables come last.
-    List<Layout.Table> tables = new ArrayList<>(to.layout().tables());
-    tables.sort(Comparator.comparing(table -> !from.layout().tables().contains(table)));
-    for (Layout.Table table : tables) {
+    List<Layout.Table> inTurn = new ArrayList<>(to.layout().tables());
+    inTurn.sort(Comparator.comparing(table -> !from.layout().tables().contains(table)));
+    for (Layout.Table table : inTurn) {
       boolean isReloaded = reloadedTypes.contains(table.typeName());
       if (isReloaded) {
-        executeAll(from.layout().statementsFor(table, schema));
+        tables.alter(from.layout(), table);
       }
       staging.applyTo(table, isReloaded);
     }
-    executeAll(otherChanges(from.layout(), to.layout()));
-    statement.execute("COMMIT");
+    if (keepsLayout) {
+      sql.run("COMMIT");
+    } else {
+      new ViewChanges(sql, schema).apply(from.layout(), to.layout());
+      tables.commit(from.layout(), to.layout(), positionTable);
+    }
     staging.clear();
   }
 
@@ -156,36 +181,8 @@ final class Session implements AutoCloseable {
                 jsonOf(Progress.NONE.layout())));
   }
 
-  /** Drops the tables of classes that are gone, and replaces the views that have changed. */
-  private List<String> otherChanges(Layout from, Layout to) {
-    String prefix = identifier(schema) + ".";
-    List<String> statements = new ArrayList<>();
-    from.tables().stream()
-        .filter(table -> to.tableNamed(table.name()).isEmpty())
-        .forEach(
-            table -> statements.add("DROP TABLE IF EXISTS " + prefix + identifier(table.name())));
-    from.views().stream()
-        .filter(view -> !to.views().contains(view))
-        .forEach(view -> statements.add("DROP VIEW IF EXISTS " + prefix + identifier(view.name())));
-    to.views().stream()
-        .filter(view -> !from.views().contains(view))
-        .forEach(
-            view ->
-                statements.add(
-                    "CREATE VIEW " + prefix + identifier(view.name()) + " AS " + view.query()));
-    return statements;
-  }
-
-  private void executeAll(List<String> statements) throws SQLException {
-    if (!statements.isEmpty()) {
-      statement.execute(String.join(";\n", statements));
-    }
-  }
-
   private Optional<String> textOf(String query) throws SQLException {
-    try (ResultSet row = statement.executeQuery(query)) {
-      return row.next() ? Optional.ofNullable(row.getString(1)) : Optional.empty();
-    }
+    return sql.textsOf(query).stream().findFirst();
   }
 
   private static String jsonOf(Layout layout) {

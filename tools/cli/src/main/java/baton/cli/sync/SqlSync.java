@@ -61,7 +61,7 @@ public final class SqlSync {
 
   /** Copies all that was acknowledged before this call, and returns the position reached. */
   public long catchUp() throws SQLException {
-    try (Session session = new Session(url, schema, owner);
+    try (Session session = new Session(url, schema, owner, notes);
         ChangeReader changes = new ChangeReader(log, schema)) {
       LogHead head =
           log.awaitSnapshot()
@@ -74,6 +74,9 @@ public final class SqlSync {
       Optional<Snapshot> start = replaces ? Optional.empty() : changes.snapshotOf(from, head);
       apply(session, from, to, changes.stage(from, start, head, session.staging));
       return to.mark().position();
+    } catch (SQLException failure) {
+      requireNoPooler(failure);
+      throw failure;
     }
   }
 
@@ -83,12 +86,13 @@ public final class SqlSync {
    */
   public void follow() throws SQLException, InterruptedException {
     while (true) {
-      try (Session first = new Session(url, schema, owner);
-          Session second = new Session(url, schema, owner);
+      try (Session first = new Session(url, schema, owner, notes);
+          Session second = new Session(url, schema, owner, notes);
           ChangeReader changes = new ChangeReader(log, schema)) {
         follow(first, second, changes);
       } catch (SQLException | LogUnavailable | LogTrimmed failure) {
         if (failure instanceof SQLException own && !(hasClaimed && isPassing(own))) {
+          requireNoPooler(own);
           throw failure;
         }
         notes.accept(
@@ -154,7 +158,9 @@ public final class SqlSync {
       session.claim();
       hasClaimed = true;
     }
-    return session.readProgress();
+    Progress progress = session.readProgress();
+    session.finishChanges(progress.layout());
+    return progress;
   }
 
   private Future<?> applyLater(Session session, Progress from, Progress to, Set<String> reloaded) {
@@ -193,6 +199,13 @@ public final class SqlSync {
         case RuntimeException failure -> throw failure;
         default -> throw new IllegalStateException(failed);
       }
+    }
+  }
+
+  private static void requireNoPooler(SQLException failure) {
+    if (Staging.isOfAPooler(failure)) {
+      throw new SyncRefused(
+          "A pooler has moved the sync to another connection, which lacks its temporary tables. Give --to the database itself, or a pool in session mode.");
     }
   }
 

@@ -62,6 +62,9 @@ enum SqlType {
   private static final Pattern ESCAPED_SURROGATE =
       Pattern.compile("\\\\\\\\|\\\\u([dD][89a-fA-F]\\p{XDigit}{2})");
 
+  /** These digits are cut, since PostgreSQL would round a day's last moment into the next day. */
+  private static final Pattern BELOW_MICROS = Pattern.compile("([.][0-9]{6})[0-9]+");
+
   /** A numeric has room for 16,383 digits after the point, and for more before it. */
   private static final int MAX_DIGITS = 8_000;
 
@@ -102,6 +105,16 @@ enum SqlType {
     };
   }
 
+  boolean widensTo(SqlType wider) {
+    return switch (wider) {
+      case INTEGER -> this == SMALLINT;
+      case BIGINT -> this == SMALLINT || this == INTEGER;
+      case NUMERIC -> this == SMALLINT || this == INTEGER || this == BIGINT;
+      case DOUBLE -> this == SMALLINT || this == INTEGER || this == REAL;
+      default -> false;
+    };
+  }
+
   /** Jackson takes half of a surrogate pair in a member's name only if it is not escaped. */
   static JsonParser parserOf(String json) throws IOException {
     return JSON.createParser(
@@ -131,7 +144,10 @@ enum SqlType {
     return switch (this) {
       case TEXT -> SqlText.storable(text);
       case NUMERIC -> token.isNumeric() && fitsANumeric(text) ? text : "NaN";
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> text.equals(CUT) ? null : withinTheCalendar(text);
+      case DATE, TIMESTAMP, TIMESTAMPTZ ->
+          text.equals(CUT)
+              ? null
+              : withinTheCalendar(BELOW_MICROS.matcher(text).replaceFirst("$1"));
       default -> text.equals(CUT) ? null : text;
     };
   }
@@ -145,8 +161,9 @@ enum SqlType {
           "CASE jsonb_typeof(%s) WHEN 'string' THEN 'NaN' ELSE %s END::numeric"
               .formatted(jsonb, text);
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
-          "CASE WHEN %s ~ '^[+]' THEN 'infinity' WHEN %1$s ~ '^(-|0000)' THEN '-infinity' ELSE %1$s END::%s"
-              .formatted(text, sql);
+          "CASE WHEN %s ~ '^[+]' THEN 'infinity' WHEN %1$s ~ '^(-|0000)' THEN '-infinity' ELSE regexp_replace(%1$s, %s, %s) END::%s"
+              .formatted(
+                  text, SqlText.literal(BELOW_MICROS.pattern()), SqlText.literal("\\1"), sql);
       default -> text + "::" + sql;
     };
   }

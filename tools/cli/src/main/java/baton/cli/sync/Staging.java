@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
@@ -21,6 +22,10 @@ import org.postgresql.copy.CopyIn;
 /** Changes that wait in one connection's temporary tables. A key may have many. */
 final class Staging {
   private static final int MAX_UNSENT_BYTES = 8 << 20;
+  private static final String PREFIX = "baton_stage_";
+
+  /** PostgreSQL's codes for a table, and for a schema, that does not exist. */
+  private static final Set<String> MISSING_STATES = Set.of("42P01", "3F000");
 
   /** The columns of a temporary table are numbered, so that no field's name can clash. */
   private static final class Stage {
@@ -39,10 +44,19 @@ final class Staging {
   private final Map<Layout.Table, Stage> stages = new HashMap<>();
   private long unsentBytes;
 
+  /** So a pooler that hands a statement to another connection finds no table there, and no rows. */
+  private final String ownName = UUID.randomUUID().toString().replace("-", "");
+
   Staging(Connection connection, Statement statement, String schema) {
     this.connection = connection;
     this.statement = statement;
     this.schema = schema;
+  }
+
+  /** Whether it shows that a statement has run on another connection than its temporary table's. */
+  static boolean isOfAPooler(SQLException failure) {
+    return MISSING_STATES.contains(String.valueOf(failure.getSQLState()))
+        && failure.getMessage().contains("pg_temp");
   }
 
   void add(Rows.Copied rows) throws SQLException {
@@ -175,7 +189,7 @@ final class Staging {
 
   private Stage stageOf(Layout.Table table) throws SQLException {
     if (!stages.containsKey(table)) {
-      Stage stage = new Stage("pg_temp.stage_" + stages.size());
+      Stage stage = new Stage("pg_temp." + PREFIX + ownName + "_" + stages.size());
       statement.execute(
           "CREATE TABLE %s (n bigint, kind smallint, key text COLLATE \"C\"%s)"
               .formatted(
