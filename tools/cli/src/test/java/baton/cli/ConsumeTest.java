@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +51,8 @@ class ConsumeTest {
         @Workflow public static void open(String key) { new Box(key); }
         @Workflow public static int other(Records<Item> records) { return 0; }
         @Workflow public static Records.Progress fill(Records<Item> records) {
-          return records.consume("boxes", each -> {
+          String name = find(Box.class, records.topic() + "renamed").isPresent() ? "again" : "boxes";
+          return records.consume(name, each -> {
             Box box = find(Box.class, each.key()).orElseGet(() -> new Box(each.key()));
             box.add(each.value() == null ? -1 : each.value().number());
             if (each.value() != null && each.value().needs() != null) get(Box.class, each.value().needs());
@@ -196,10 +199,7 @@ class ConsumeTest {
     try (var producer = producer(Map.of())) {
       IntStream.range(0, 3).forEach(i -> send(producer, 0, "a", "{\"number\":" + i + "}"));
     }
-    admin
-        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
-        .all()
-        .get();
+    dropBefore(0, 2);
 
     assertThat(consume("Box.fill", "--once").errors()).contains("--skip-lost");
     assertThat(consume("Box.fill", "--once", "--skip-lost").status()).isZero();
@@ -209,6 +209,102 @@ class ConsumeTest {
     admin.deleteTopics(List.of(topic)).all().get();
     createTopic(1);
     Await.until(() -> consume("Box.fill", "--once").errors().contains("of another topic named"));
+  }
+
+  @Test
+  void offsetsThatKafkaHasGivenToOtherRecordsStopItUntilItMayGoBack() throws Exception {
+    createTopic(1);
+    sendNumbers(0, "a", 0, 2);
+    long keptBytes = Files.size(kafka.firstSegmentOf(topic));
+    sendNumbers(0, "a", 2, 4);
+    try (var producer = producer(Map.of())) {
+      send(producer, 0, "a", "{\"number\":\"four\"}");
+    }
+    consumeOnce();
+
+    kafka.close();
+    try (var segment = FileChannel.open(kafka.firstSegmentOf(topic), StandardOpenOption.WRITE)) {
+      segment.truncate(keptBytes);
+    }
+    kafka.start();
+    sendNumbers(0, "a", 10, 13);
+
+    assertThat(consume("Box.fill", "--once").errors()).contains("from 2 on", "--skip-lost");
+    sendNumbers(0, "a", 13, 15);
+    assertThat(consume("Box.fill", "--once").errors()).contains("from 2 on", "--skip-lost");
+    assertThat(consume("Box.fill", "--failed", "retry").errors()).contains("another record");
+    assertThat(numbersIn("a")).containsExactly(0, 1, 2, 3);
+
+    assertThat(consume("Box.fill", "--once", "--skip-lost").errors()).contains("lost offset 4");
+    assertThat(numbersIn("a")).containsExactly(0, 1, 2, 3, 10, 11, 12, 13, 14);
+    assertThat(failed()).isEmpty();
+  }
+
+  @Test
+  void aPausedCommandRunsNoRecordOfAnotherTopicOfTheName() throws Exception {
+    createTopic(1);
+    sendNumbers(0, "a", 0, 2);
+    startConsumer();
+    Await.until(() -> numbersIn("a").size() == 2);
+
+    signalConsumer("STOP");
+    admin.deleteTopics(List.of(topic)).all().get();
+    createTopic(1);
+    sendNumbers(0, "a", 10, 20);
+    signalConsumer("CONT");
+
+    assertThat(processes.getFirst().waitFor()).isOne();
+    assertThat(numbersIn("a")).containsExactly(0, 1);
+  }
+
+  @Test
+  void aNewNameBeginsEveryQuietPartitionAtItsOldestRecord() throws Exception {
+    createTopic(2);
+    sendNumbers(0, "a", 0, 2);
+    sendNumbers(1, "b", 0, 3);
+    startConsumer();
+    Await.until(() -> numbersIn("a").size() == 2 && numbersIn("b").size() == 3);
+    dropBefore(1, 2);
+
+    nodes.call(List.of(request(topic, "Box", "open", topic + "renamed")));
+
+    Await.until(
+        () ->
+            !processes.getFirst().isAlive()
+                || (numbersIn("a").size() == 4 && numbersIn("b").size() == 4));
+    assertThat(numbersIn("a")).containsExactly(0, 1, 0, 1);
+    assertThat(numbersIn("b")).containsExactly(0, 1, 2, 2);
+  }
+
+  @Test
+  void itWaitsForABrokerThatIsDownAsItStarts() throws Exception {
+    createTopic(1);
+    sendNumbers(0, "a", 0, 1);
+    Path output = folder.resolve(topic + ".txt");
+    Path settings = folder.resolve("impatient");
+    Files.writeString(settings, "request.timeout.ms=5000\ndefault.api.timeout.ms=5000");
+    List<Object> words = wordsFor("Box.fill");
+    words.addAll(List.of("--kafka-config", settings));
+
+    kafka.close();
+    processes.add(Commands.start(output, words));
+    Await.until(() -> Files.readString(output).contains("the topic"));
+    kafka.start();
+
+    Await.until(() -> !processes.getFirst().isAlive() || !numbersIn("a").isEmpty());
+    assertThat(numbersIn("a")).containsExactly(0);
+  }
+
+  @Test
+  void aLaterPartitionIsOwedAllItsRecords() throws Exception {
+    createTopic(1);
+    consumeOnce();
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+    sendNumbers(1, "b", 0, 3);
+    dropBefore(1, 2);
+
+    assertThat(consume("Box.fill", "--once").errors()).contains("0 to 1 of partition 1");
+    assertThat(numbersIn("b")).isEmpty();
   }
 
   @Test
@@ -244,6 +340,24 @@ class ConsumeTest {
     try (var producer = producer(Map.of())) {
       assertThat(producer.partitionsFor(topic)).hasSize(partitionCount);
     }
+  }
+
+  private void sendNumbers(int partition, String box, int from, int to) throws Exception {
+    try (var producer = producer(Map.of())) {
+      IntStream.range(from, to)
+          .forEach(number -> send(producer, partition, box, "{\"number\":" + number + "}"));
+    }
+  }
+
+  private void dropBefore(int partition, long offset) throws Exception {
+    var dropped =
+        Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(offset));
+    admin.deleteRecords(dropped).all().get();
+  }
+
+  private void signalConsumer(String signal) throws Exception {
+    String command = "kill -%s %d".formatted(signal, processes.getFirst().pid());
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
   }
 
   private KafkaProducer<byte[], byte[]> producer(Map<String, Object> more) throws Exception {

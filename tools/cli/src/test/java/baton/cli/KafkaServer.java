@@ -44,6 +44,11 @@ final class KafkaServer implements AutoCloseable {
     return "127.0.0.1:" + port;
   }
 
+  /** The file that has the first records of a topic's first partition. */
+  Path firstSegmentOf(String topic) {
+    return folder.resolve("data/%s-0/%020d.log".formatted(topic, 0));
+  }
+
   /** Its clients wait until it serves. */
   void start() throws Exception {
     process = run("kafka.Kafka", "settings");

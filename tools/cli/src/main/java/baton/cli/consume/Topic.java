@@ -14,6 +14,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * One topic, as opposed to a later one of its name. Kafka's consumer passes from one to the other
@@ -31,13 +32,23 @@ final class Topic implements AutoCloseable {
   private final Admin admin;
   private TopicDescription description;
 
-  /** Throws {@link KafkaException} if the brokers or the topic cannot be found. */
-  Topic(Properties settings, String name, Consumer<String> notes) throws InterruptedException {
+  /** Throws {@link KafkaException} if there is no such topic, or no answer and it may not wait. */
+  Topic(Properties settings, String name, boolean waits, Consumer<String> notes)
+      throws InterruptedException {
     this.name = name;
     this.notes = notes;
     admin = Admin.create(settings);
     try {
-      description = describe(new DescribeTopicsOptions());
+      while (description == null) {
+        try {
+          description = describe(new DescribeTopicsOptions());
+        } catch (TimeoutException down) {
+          if (!waits) {
+            throw down;
+          }
+          pauseAfter(down);
+        }
+      }
     } catch (RuntimeException failure) {
       close();
       throw failure;

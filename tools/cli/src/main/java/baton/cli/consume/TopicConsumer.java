@@ -27,10 +27,14 @@ public final class TopicConsumer implements AutoCloseable {
   private final Target target;
   private final FailedRecords failed;
 
-  /** Throws {@link KafkaException} if the brokers or the topic cannot be found. */
+  /**
+   * @param waitsForKafka whether to wait if no broker answers
+   * @throws KafkaException if the brokers or the topic cannot be found
+   */
   public TopicConsumer(
       Properties settings,
       String topicName,
+      boolean waitsForKafka,
       BatonClient client,
       String className,
       String method,
@@ -40,7 +44,7 @@ public final class TopicConsumer implements AutoCloseable {
     Properties all = new Properties();
     all.putAll(settings);
     all.putAll(FIXED);
-    topic = new Topic(settings, topicName, notes);
+    topic = new Topic(settings, topicName, waitsForKafka, notes);
     try {
       kafka = new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     } catch (RuntimeException failure) {

@@ -81,6 +81,8 @@ final class TopicFeeder {
     Map<TopicPartition, Long> ends = topic.ask(() -> kafka.endOffsets(lanes.keySet()));
     try {
       for (TopicPartition partition : ends.keySet()) {
+        // Kafka checks a place only if it knew the partition's leader at the seek, as it now does.
+        kafka.seek(partition, lanes.get(partition).place().toPosition());
         var _ = kafka.position(partition);
         if (offsetOf(partition) > ends.get(partition)) {
           throw new OffsetOutOfRangeException(Map.of(partition, offsetOf(partition)));

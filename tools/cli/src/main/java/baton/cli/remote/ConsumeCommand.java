@@ -85,6 +85,7 @@ public final class ConsumeCommand implements Callable<Integer> {
             new TopicConsumer(
                 kafkaSettings(),
                 topic,
+                /* waitsForKafka= */ !isOnce && failed == null,
                 client,
                 classAndMethod[0],
                 classAndMethod[1],
