@@ -205,7 +205,7 @@ final class CallDispatcher {
 
   /** The HTTP client's own timeout would not cover a body that stops half-way. */
   private HttpResponse<byte[]> exchange(
-      HttpRequest request, long timeoutMillis, Consumer<String> onLine) {
+      HttpRequest request, long timeoutMillis, Consumer<byte[]> onLine) {
     HttpClient client = http;
     ReplyLines lines = new ReplyLines();
     var response = client.sendAsync(request, lines);
@@ -215,7 +215,7 @@ final class CallDispatcher {
               .copy()
               .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
               .whenComplete((whole, failure) -> lines.end());
-      for (String line; (line = lines.next()) != null; ) {
+      for (byte[] line; (line = lines.next()) != null; ) {
         onLine.accept(line);
       }
       return ended.join();
@@ -240,8 +240,8 @@ final class CallDispatcher {
     }
   }
 
-  private void receiveLine(InFlightCall[] open, URI worker, String line) {
-    JsonNode json = parse(line.getBytes(StandardCharsets.UTF_8));
+  private void receiveLine(InFlightCall[] open, URI worker, byte[] line) {
+    JsonNode json = parse(line);
     int index = json.path("entry").asInt(-1);
     if (index >= 0 && index < open.length) {
       settle(open, index, worker, 200, json.path("reply"));

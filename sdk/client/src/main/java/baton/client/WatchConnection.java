@@ -11,11 +11,10 @@ import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
 
 /** One stream of server-sent events from one worker. It keeps only the newest event. */
-final class WatchConnection implements Flow.Subscriber<String> {
+final class WatchConnection {
   /** Three of a worker's heartbeats. */
   private static final long LONGEST_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -45,7 +44,7 @@ final class WatchConnection implements Flow.Subscriber<String> {
 
   private BodySubscriber<byte[]> bodyOf(HttpResponse.ResponseInfo head) {
     return head.statusCode() == 200
-        ? BodySubscribers.fromLineSubscriber(this, all -> new byte[0], StandardCharsets.UTF_8, "\n")
+        ? LineSplitter.of(this::heard, line -> add(new String(line, StandardCharsets.UTF_8)))
         : BodySubscribers.ofByteArray();
   }
 
@@ -88,15 +87,12 @@ final class WatchConnection implements Flow.Subscriber<String> {
     notifyAll();
   }
 
-  @Override
-  public void onSubscribe(Flow.Subscription lines) {
-    lines.request(Long.MAX_VALUE);
+  private synchronized void heard() {
+    silenceEndNanos = System.nanoTime() + LONGEST_SILENCE_NANOS;
   }
 
   /** An event counts only at its empty line, since a stream may break anywhere. */
-  @Override
-  public synchronized void onNext(String line) {
-    silenceEndNanos = System.nanoTime() + LONGEST_SILENCE_NANOS;
+  private synchronized void add(String line) {
     if (line.startsWith(DATA)) {
       unfinished = line.substring(DATA.length());
     } else if (line.isEmpty() && unfinished != null) {
@@ -105,11 +101,4 @@ final class WatchConnection implements Flow.Subscriber<String> {
       notifyAll();
     }
   }
-
-  /** The response fails too, and {@link #ended} hears of that. */
-  @Override
-  public void onError(Throwable failure) {}
-
-  @Override
-  public void onComplete() {}
 }

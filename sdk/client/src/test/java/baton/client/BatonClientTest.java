@@ -246,6 +246,15 @@ class BatonClientTest {
   }
 
   @Test
+  void theLargestResultArrivesAsOneLine() {
+    String text = "Ł" + "x".repeat(15 << 20);
+    worker.afterLine = unused -> {};
+    var call = Call.named("Shop", null, "echo", ClientJson.MAPPER.valueToTree(List.of(text)));
+
+    assertThat(client.call(call).asText().equals(text)).isTrue();
+  }
+
+  @Test
   void aCallThatPilesUpWithOthersKeepsItsTraceToItself() {
     String sampled = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
     ThreadLocal<Map<String, String>> context = ThreadLocal.withInitial(Map::of);

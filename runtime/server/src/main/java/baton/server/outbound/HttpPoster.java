@@ -2,6 +2,8 @@ package baton.server.outbound;
 
 import baton.server.names.ProcessResolver;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -21,13 +23,17 @@ import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.LenientHttpResponseParser;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.io.HttpMessageParser;
+import org.apache.hc.core5.http.io.SessionInputBuffer;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
@@ -78,7 +84,10 @@ public final class HttpPoster {
             .setDnsResolver(new ConfirmedAddresses())
             .setTlsSocketStrategy(DefaultClientTlsStrategy.createSystemDefault())
             .setConnectionFactory(
-                ManagedHttpClientConnectionFactory.builder().http1Config(HEAD_LIMITS).build())
+                ManagedHttpClientConnectionFactory.builder()
+                    .http1Config(HEAD_LIMITS)
+                    .responseParserFactory(_ -> new WholeHeadParser())
+                    .build())
             .setDefaultConnectionConfig(
                 ConnectionConfig.custom()
                     .setConnectTimeout(Timeout.of(timeout.dividedBy(CONNECT_TIME_DIVISOR)))
@@ -137,6 +146,30 @@ public final class HttpPoster {
     @Override
     public InetAddress[] resolve(String host) throws UnknownHostException {
       return ProcessResolver.confirm(host, super.resolve(host));
+    }
+  }
+
+  /** Apache's takes the end of the stream for the end of the head, and so finds an empty body. */
+  private static final class WholeHeadParser implements HttpMessageParser<ClassicHttpResponse> {
+    private final HttpMessageParser<ClassicHttpResponse> lenient =
+        new LenientHttpResponseParser(HEAD_LIMITS);
+
+    @Override
+    public ClassicHttpResponse parse(SessionInputBuffer buffer, InputStream connection)
+        throws IOException, HttpException {
+      return lenient.parse(
+          buffer,
+          new FilterInputStream(connection) {
+            @Override
+            public int read(byte[] bytes, int offset, int length) throws IOException {
+              int count = super.read(bytes, offset, length);
+              if (count < 0) {
+                throw new EOFException(
+                    "the connection closed before the response's head was whole");
+              }
+              return count;
+            }
+          });
     }
   }
 
