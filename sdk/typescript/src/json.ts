@@ -43,9 +43,23 @@ export function decode(json: unknown, declared: Form): unknown {
   if (json instanceof LosslessNumber) return decodeNumber(json, form);
   if (Array.isArray(json)) return json.map((item) => decode(item, formOfPart(form, "")));
   if (!isPlainObject(json)) return json;
+  requireEveryField(json, form);
   return Object.fromEntries(
     Object.entries(json).map(([name, part]) => [name, decode(part, formOfPart(form, name, json["@type"]))]),
   );
+}
+
+/** A worker sends every field, so one that is missing has been renamed or removed, and must not pass for false. */
+function requireEveryField(json: Record<string, unknown>, form: Form): void {
+  if (typeof form !== "object") return;
+  if ("variants" in form) {
+    const variant = form.variants.get(String(json["@type"]));
+    if (variant === undefined) throw new TypeError(`${json["@type"]} is none of the declared variants`);
+    requireEveryField(json, formFor(json, variant));
+  } else if ("fields" in form) {
+    const missing = [...form.fields.keys()].find((name) => !Object.hasOwn(json, name));
+    if (missing !== undefined) throw new TypeError(`a part lacks its field ${missing}`);
+  }
 }
 
 /** Follows a name or a choice to the form that this value should have. */

@@ -47,6 +47,12 @@ test("no number loses a digit, either way", async () => {
   await assert.rejects(baton.call(Samples.print({ cents: 1n, price: "1}]" })), { name: "Rejected" });
 });
 
+test("a function whose parameters are all optional takes any of them, or none", async () => {
+  assert.equal(await baton.call(Samples.filter({ cents: 100n })), "100 any");
+  assert.equal(await baton.call(Samples.filter({ name: "ann" })), "0 ann");
+  assert.equal(await baton.call(Samples.filter()), "0 any");
+});
+
 test("a map with records as keys is an array of entries, also while it is empty", async () => {
   const fees = await baton.call(Samples.fees({ isEmpty: false }));
 

@@ -130,6 +130,20 @@ test("a result of another version's type is not passed off as the declared one",
   await assert.rejects(baton.call(Samples.print({ cents: 1n, price: "1" })), unreadable);
 });
 
+test("a result that lacks a field, or is of an unknown variant, is unreadable", async (context) => {
+  const { urls } = await fakeWorker(
+    context,
+    ['{"renamed":7}', '[{"@type":"Cheque","amount":5}]'].map((result) => [
+      200,
+      `[{"id":$ID,"status":"committed","position":1,"time":2,"result":${result}}]`,
+    ]),
+  );
+  const baton = new BatonClient({ urls });
+
+  await assert.rejects(baton.call(Samples.lastError()), { name: "UnreadableResult" });
+  await assert.rejects(baton.call(Samples.payments({ all: [] })), { name: "UnreadableResult" });
+});
+
 test("a call and a watch give up at the deadline", async (context) => {
   const { urls } = await fakeWorker(context, Array(100).fill([503, "{}"]));
   const baton = new BatonClient({ urls, deadlineMillis: 200 });

@@ -99,9 +99,10 @@ class FunctionWriter {
     const isOverloaded = body.anyOf !== undefined;
     const args = this.#declare(`${className}.${method} arguments`, isOverloaded ? { tsType: "object" } : body);
     const result = this.#declare(`${className}.${method}`, isOverloaded ? {} : (reply?.properties?.result ?? {}));
-    const hasArguments = body.required?.length !== 0;
+    const hasArguments = isOverloaded || Object.keys(body.properties ?? {}).length > 0;
+    const argsParameter = `args: ${args.type}${body.required?.length === 0 ? " = {}" : ""}`;
 
-    const parameters = [...(hasKey ? ["key: string"] : []), ...(hasArguments ? [`args: ${args.type}`] : [])];
+    const parameters = [...(hasKey ? ["key: string"] : []), ...(hasArguments ? [argsParameter] : [])];
     const kind = envelope?.$ref?.endsWith("/Read") ? "$baton.Read" : "$baton.Call";
     const target = `{ className: "${className}", ${hasKey ? "key, " : ""}method: ${JSON.stringify(method)} }`;
     return `  /** ${operation.summary} */

@@ -68,10 +68,7 @@ export class FormWriter {
   }
 
   #table(kind: string, parts: [string, Schema][]): string {
-    const rows = parts
-      .map(([name, part]) => [JSON.stringify(name), this.formOf(part)])
-      .filter(([, form]) => form !== ANY)
-      .map((row) => `[${row.join(", ")}]`);
+    const rows = parts.map(([name, part]) => `[${JSON.stringify(name)}, ${this.formOf(part)}]`);
     return rows.length === 0 ? ANY : `{ ${kind}: new globalThis.Map<string, $baton.Form>([${rows.join(", ")}]) }`;
   }
 

@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The application that the client's tests call. */
 public final class Samples {
@@ -109,6 +110,11 @@ public final class Samples {
   @Workflow
   public static String print(long cents, BigDecimal price) {
     return cents + " " + price;
+  }
+
+  @Workflow
+  public static String filter(Optional<Long> cents, Optional<String> name) {
+    return cents.orElse(0L) + " " + name.orElse("any");
   }
 
   @Workflow
