@@ -20,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Set;
@@ -37,6 +38,10 @@ import javax.net.ssl.SSLException;
 final class AdminClient {
   private static final Duration USUAL_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(20);
+
+  /** How long a worker may be silent before it is probed, and then again, if others could serve. */
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
+
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   /** Of the timeout. No proxy is set to wait less for an answer. */
@@ -58,6 +63,9 @@ final class AdminClient {
   private final Duration timeout;
   private final List<URI> workers;
   private final FoundSecrets secrets = new FoundSecrets();
+
+  /** The index of the worker that answered last, with which the next request begins. */
+  private volatile int answeringWorker;
 
   AdminClient(ConnectionOptions connection) throws IOException {
     this(connection, connection.settings(TokenFiles.ADMIN_VARIABLE));
@@ -154,7 +162,7 @@ final class AdminClient {
     Instant deadline = Instant.now().plus(timeout);
     try (HttpClient http = settings.newHttpClient()) {
       int unreachableInARow = 0;
-      for (int attempt = 0; ; attempt++) {
+      for (int attempt = answeringWorker; ; attempt++) {
         URI worker = workers().get(attempt % workers().size());
         HttpRequest.Builder request = secrets.addTo(settings.request(worker, path), worker);
         request.method(method, HttpRequest.BodyPublishers.ofByteArray(body));
@@ -164,6 +172,7 @@ final class AdminClient {
             attempt--; // The same worker again.
             continue;
           }
+          answeringWorker = attempt % workers().size();
           return accept(response.statusCode(), response.body(), worker);
         } catch (IOException e) {
           requireWorkingTls(e, worker);
@@ -182,7 +191,7 @@ final class AdminClient {
   private HttpResponse<String> exchangeInTime(
       HttpClient http, URI worker, HttpRequest.Builder request)
       throws IOException, InterruptedException {
-    return await(http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()), timeout);
+    return exchangeWhileAlive(http, worker, request, Instant.now().plus(timeout));
   }
 
   /** The JDK's own timeout ends with the headers, so it would wait for ever for a body. */
@@ -239,28 +248,54 @@ final class AdminClient {
 
   private int healthStatus(HttpClient http, URI worker) throws IOException, InterruptedException {
     HttpRequest probe = settings.request(worker, "/healthz").build();
-    return await(
-            http.sendAsync(probe, HttpResponse.BodyHandlers.discarding()), timeout.dividedBy(2))
+    return await(http.sendAsync(probe, HttpResponse.BodyHandlers.discarding()), allowedSilence())
         .statusCode();
+  }
+
+  /** A frozen worker must leave the others some of the timeout. */
+  private Duration allowedSilence() {
+    return workers.size() == 1
+        ? timeout.dividedBy(2)
+        : Collections.min(List.of(timeout.dividedBy(4), LONGEST_SILENCE));
   }
 
   private HttpResponse<String> exchangeWhileAlive(
       HttpClient http, URI worker, HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    return exchangeWhileAlive(http, worker, request, Instant.MAX);
+  }
+
+  private HttpResponse<String> exchangeWhileAlive(
+      HttpClient http, URI worker, HttpRequest.Builder request, Instant deadline)
       throws IOException, InterruptedException {
     Future<HttpResponse<String>> response =
         http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
     try {
       while (true) {
         try {
-          return response.get(timeout.toMillis() / 2, TimeUnit.MILLISECONDS);
+          return response.get(allowedSilence().toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException stillAtWork) {
-          var _ = healthStatus(http, worker);
+          if (!Instant.now().isBefore(deadline)) {
+            throw new IOException("request timed out", stillAtWork);
+          }
+          requireAlive(http, worker, response);
         }
       }
     } catch (ExecutionException failure) {
       throw causeOf(failure);
     } finally {
       response.cancel(true);
+    }
+  }
+
+  private void requireAlive(HttpClient http, URI worker, Future<?> response)
+      throws IOException, InterruptedException {
+    try {
+      var _ = healthStatus(http, worker);
+    } catch (IOException silent) {
+      if (!response.isDone()) {
+        throw silent;
+      }
     }
   }
 

@@ -78,6 +78,26 @@ class AdminClientTest {
     }
   }
 
+  @Test
+  void aFrozenWorkerLeavesTimeForTheNext() throws Exception {
+    HttpServer worker =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    worker.createContext("/change", AdminClientTest::answer);
+    worker.start();
+    try (ServerSocket frozen = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      ConnectionOptions connection = new ConnectionOptions();
+      connection.urls =
+          List.of(
+              "http://127.0.0.1:" + frozen.getLocalPort(),
+              "http://127.0.0.1:" + worker.getAddress().getPort());
+      connection.timeoutSeconds = 40;
+
+      assertThat(new AdminClient(connection).change("/change", new byte[0])).isEqualTo("done");
+    } finally {
+      worker.stop(0);
+    }
+  }
+
   /** Its three waits take longer than the timeout. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
