@@ -1,6 +1,7 @@
 package baton.server.http.signin;
 
 import baton.server.files.DurableFiles;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
@@ -12,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -42,7 +44,11 @@ public final class IssuerKeys implements AutoCloseable {
       new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_DOCUMENT_BYTES);
   private final Semaphore wanted = new Semaphore(0);
   private final Thread thread = Thread.ofPlatform().name("issuer").daemon().unstarted(this::follow);
-  private volatile JWKSet keys = new JWKSet();
+  private volatile List<JWK> keys = List.of();
+
+  /** Whether the file has those. */
+  private boolean areKept;
+
   private volatile boolean isReachable;
 
   /**
@@ -59,7 +65,8 @@ public final class IssuerKeys implements AutoCloseable {
     try {
       Map<String, Object> kept = JSONObjectUtils.parse(Files.readString(file));
       if (issuer.equals(kept.get("issuer"))) {
-        keys = new JWKSet(JWKSet.parse(kept).getKeys());
+        keys = SigningKeys.in(kept, _ -> {});
+        areKept = true;
       }
     } catch (NoSuchFileException firstStart) {
       // The issuer will give them.
@@ -73,7 +80,7 @@ public final class IssuerKeys implements AutoCloseable {
     return issuer;
   }
 
-  JWKSet current() {
+  List<JWK> current() {
     return keys;
   }
 
@@ -116,9 +123,12 @@ public final class IssuerKeys implements AutoCloseable {
       if (location == null || !issuer.equals(configuration.get("issuer"))) {
         throw new IOException("its configuration names another issuer, or no keys");
       }
-      JWKSet next = new JWKSet(JWKSet.parse(read(location)).toPublicJWKSet().getKeys());
-      if (!next.equals(keys)) {
-        keep(next);
+      List<JWK> next =
+          SigningKeys.in(
+              JSONObjectUtils.parse(read(location)),
+              reason -> LOG.warn("Cannot use {}'s key {}", issuer, reason));
+      if (!areKept || !next.equals(keys)) {
+        areKept = keep(next);
         keys = next;
       }
       isReachable = true;
@@ -129,12 +139,15 @@ public final class IssuerKeys implements AutoCloseable {
     }
   }
 
-  /** A worker on a full disk still admits users. */
-  private void keep(JWKSet next) {
+  /** A worker on a full disk still admits users, and keeps no withdrawn key for its next start. */
+  private boolean keep(List<JWK> next) {
     try {
-      DurableFiles.replace(file, new JWKSet(next.getKeys(), Map.of("issuer", issuer)).toString());
+      DurableFiles.replace(file, new JWKSet(next, Map.of("issuer", issuer)).toString());
+      return true;
     } catch (IOException failure) {
       LOG.warn("Cannot write {}: {}", file, failure.toString());
+      var _ = file.toFile().delete();
+      return false;
     }
   }
 

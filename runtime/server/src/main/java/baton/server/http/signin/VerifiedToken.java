@@ -23,6 +23,6 @@ public final class VerifiedToken {
 
   /** Whether it has not ended, and the issuer has not withdrawn the key that signed it. */
   public boolean isValid() {
-    return System.currentTimeMillis() < endMillis && keys.current().getKeys().contains(key);
+    return System.currentTimeMillis() < endMillis && keys.current().contains(key);
   }
 }
