@@ -348,9 +348,33 @@ class ConsoleTest {
     await("#state", "cents");
     assertThat(textOf("#state")).containsPattern("\"cents\": 1\\b");
 
+    browser.findElement(By.id("new-call")).click();
     browser.get(bank.url + "/console");
     await("#signature", "\\w");
     assertThat(textOf("#call-reply")).isEmpty();
+  }
+
+  @Test
+  void anAnsweredCallKeepsItsIdThroughAReloadToo() throws Exception {
+    openConsole();
+    await("#signature", "\\w");
+    browser.findElement(By.name("workflow")).sendKeys("Bank.transfer");
+    browser.findElement(By.name("callToken")).sendKeys(GuardedBank.CALL_TOKEN);
+    type("arguments", "[\"ada\", \"bob\", 1]");
+    await("#call-reply", "committed");
+
+    browser.get(bank.url + "/console");
+    await("#call-reply", "This call has run");
+    browser.findElement(By.name("callToken")).sendKeys(GuardedBank.CALL_TOKEN);
+    type("arguments", "[\"ada\",\"bob\",1]");
+    await("#call-reply", "This is the first reply");
+    type("key", "bob");
+    await("#state", "\"cents\": 1\\b");
+
+    type("arguments", "[\"ada\", \"bob\", 2]");
+    await("#call-reply", "It ran at");
+    type("key", "bob");
+    await("#state", "\"cents\": 3\\b");
   }
 
   @Test

@@ -4,16 +4,20 @@ import {indent, post} from './api.js';
 import {byId, formatTime, replaceOptions, showWaiting} from './dom.js';
 
 const HORIZON_MARGIN_MILLIS = 60_000;
-const STORED_CALL = 'baton-call-in-doubt';
+const STORED_CALL = 'baton-last-call';
 const IN_DOUBT = 'The call may or may not have run. Press Call to send it again with the same ID, or New call for another.';
+const ANSWERED = 'This call has run. Press Call to see its reply again, or New call to run it once more.';
 const form = byId('call');
 const fields = form.elements;
 const output = byId('call-reply');
 let workflows = [];
 let made = {};
-/** The call that has no final reply. The tab stores it from before it is sent, so that a reload keeps its ID. */
-let inDoubt = JSON.parse(sessionStorage.getItem(STORED_CALL));
-let answeredId;
+/** The tab stores a call from before it is sent until another follows, since a reload may come just after its reply. */
+const stored = JSON.parse(sessionStorage.getItem(STORED_CALL));
+/** The call that has no final reply. */
+let inDoubt = stored?.isAnswered ? null : stored;
+/** The last call that had one. */
+let answered = stored?.isAnswered ? stored : null;
 let horizonMillis = 0;
 
 const chosen = () => workflows[fields.workflow.selectedIndex];
@@ -22,15 +26,15 @@ export function showCallable(deployed) {
   const isFirst = workflows.length === 0;
   workflows = deployed;
   replaceOptions(fields.workflow, workflows.map(({name}) => name));
-  if (isFirst && inDoubt) showCallInDoubt();
+  if (isFirst && stored) showStoredCall();
   fields.workflow.onchange();
 }
 
-function showCallInDoubt() {
-  for (const name of ['workflow', 'target', 'arguments']) fields[name].value = inDoubt[name];
-  fields.callId.value = inDoubt.id;
-  made = inDoubt.isIdMade ? {id: inDoubt.id} : {};
-  Object.assign(output, {textContent: IN_DOUBT, className: 'bad', hidden: false});
+function showStoredCall() {
+  for (const name of ['workflow', 'target', 'arguments']) fields[name].value = stored[name];
+  fields.callId.value = stored.id;
+  made = stored.isIdMade ? {id: stored.id, call: stored.call} : {};
+  Object.assign(output, {textContent: inDoubt ? IN_DOUBT : ANSWERED, className: inDoubt ? 'bad' : '', hidden: false});
 }
 
 const store = call => sessionStorage.setItem(STORED_CALL, JSON.stringify(call));
@@ -44,7 +48,7 @@ fields.workflow.onchange = () => {
 byId('new-call').onclick = () => {
   fields.callId.value = '';
   output.hidden = true;
-  inDoubt = null;
+  inDoubt = answered = null;
   store(null);
 };
 
@@ -54,9 +58,10 @@ form.onsubmit = async event => {
   const [className, method] = chosen().name.split('.');
   const path = [className, ...(chosen().isStatic ? [] : [fields.target.value]), method];
   fields.callId.value = fields.callId.value.trim();
-  const id = idFor(JSON.stringify([path, withoutSpaces(fields.arguments.value)]));
+  const call = JSON.stringify([path, withoutSpaces(fields.arguments.value)]);
+  const id = idFor(call);
   const sent = id === inDoubt?.id ? inDoubt : {
-    id, isIdMade: id === made.id, workflow: chosen().name, target: fields.target.value, arguments: fields.arguments.value,
+    id, call, isIdMade: id === made.id, workflow: chosen().name, target: fields.target.value, arguments: fields.arguments.value,
   };
   store(sent);
   showWaiting(output);
@@ -68,10 +73,10 @@ form.onsubmit = async event => {
   const isFinal = (status === 200 || status === 422) && body.status !== 'read';
   if (status === 0 || status >= 500) inDoubt = sent;
   else if (isFinal && sent === inDoubt) inDoubt = null;
-  store(inDoubt);
   // The reason comes first, since the box may be too short for the whole reply.
   output.textContent = [reasonIn(body), noteOn(id, status, body), text && indent(text)].filter(Boolean).join('\n');
-  if (isFinal) answeredId = id;
+  if (isFinal) answered = {...sent, call, target: fields.target.value, arguments: fields.arguments.value, isAnswered: true};
+  store(inDoubt ?? answered);
   output.className = status === 200 ? '' : 'bad';
 };
 
@@ -89,7 +94,7 @@ function noteOn(id, status, reply) {
   if (status === 409) return 'An earlier call has run under this ID. Press New call to send another.';
   if (id === inDoubt?.id) return IN_DOUBT;
   if (reply.position === undefined || reply.time === undefined) return null;
-  return id === answeredId
+  return id === answered?.id
     ? `This is the first reply, of ${formatTime(reply.time)}. Press New call to run it again.`
     : `It ran at ${formatTime(reply.time)}.`;
 }
