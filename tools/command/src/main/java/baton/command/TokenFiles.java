@@ -1,5 +1,6 @@
 package baton.command;
 
+import baton.server.effects.SecretLines;
 import baton.server.http.Tokens;
 import baton.server.http.exchange.CallRights;
 import java.io.IOException;
@@ -8,9 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** Reads tokens from a file or the environment. Never from a flag, which any user could see. */
 public final class TokenFiles {
@@ -79,18 +80,17 @@ public final class TokenFiles {
    * {@link #CALL_VARIABLE} may have limits.
    */
   public static List<Line> parse(String text, String variable, String source) {
-    List<String> texts = text.lines().map(String::strip).toList();
     List<Line> lines =
-        IntStream.range(0, texts.size())
-            .filter(i -> !isBlankOrComment(texts.get(i)))
-            .mapToObj(i -> split(i + 1, texts.get(i), variable, source))
+        SecretLines.in(text).stream()
+            .map(line -> split(line.number(), line.text(), variable, source))
             .toList();
     if (lines.isEmpty()) {
       throw new UsageException("There is no token in " + source + "; a # begins a comment.");
     }
     Map<String, Line> firsts = new HashMap<>();
+    var problems = SecretLines.problemsAmong(lines.stream().map(Line::token).toList());
     for (Line line : lines) {
-      if (problemWith(line.token) instanceof String problem) {
+      if (problemWith(line.token, problems) instanceof String problem) {
         throw refusal(
             line.number,
             source,
@@ -101,10 +101,6 @@ public final class TokenFiles {
       }
     }
     return lines;
-  }
-
-  static boolean isBlankOrComment(String line) {
-    return line.isBlank() || line.strip().startsWith("#");
   }
 
   static Line split(int number, String text, String variable, String source) {
@@ -127,11 +123,10 @@ public final class TokenFiles {
     return new UsageException("Line %d of %s %s.".formatted(number, source, problem));
   }
 
-  private static String problemWith(String token) {
-    if (token.indexOf(0) >= 0) {
-      return "is not UTF-8 text";
-    } else if (!token.matches("[!-~]+")) {
-      return "has a space, or a character that is not ASCII";
+  /** A token is ours to prescribe, so it has a stricter form than a provider's secret. */
+  private static String problemWith(String token, UnaryOperator<String> problemsOfSecrets) {
+    if (problemsOfSecrets.apply(token) instanceof String problem) {
+      return problem;
     } else if (!BARE_TOKEN.matcher(token).matches()) {
       return "has punctuation, a quote or a name around its token";
     } else if (token.length() < MIN_CHARS) {

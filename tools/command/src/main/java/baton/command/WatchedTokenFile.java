@@ -1,5 +1,6 @@
 package baton.command;
 
+import baton.server.effects.SecretLines;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -105,7 +106,7 @@ public final class WatchedTokenFile {
   }
 
   private List<TokenFiles.Line> parse(String text) {
-    if (!text.isBlank() && text.lines().allMatch(TokenFiles::isBlankOrComment)) {
+    if (!text.isBlank() && text.lines().allMatch(SecretLines::isBlankOrComment)) {
       return List.of(); // Whoever comments out the last token means to revoke it.
     }
     List<TokenFiles.Line> lines = TokenFiles.parse(text, variable, file.toString());

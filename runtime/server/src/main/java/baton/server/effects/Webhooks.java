@@ -178,8 +178,7 @@ public final class Webhooks {
    * The status and the headers count even if the body is lost, since the effect may need none. What
    * came of the body tells an error page from an answer.
    */
-  private static EffectReceivers.Response responseOf(
-      Destination destination, HttpPoster.Outcome outcome) {
+  private EffectReceivers.Response responseOf(Destination destination, HttpPoster.Outcome outcome) {
     if (outcome.head() == null) {
       return new EffectReceivers.Failed(outcome.fault());
     }
@@ -187,7 +186,9 @@ public final class Webhooks {
         outcome.fault() == null
             ? ResponseText.of(outcome.body(), outcome::header)
             : new ResponseText(new String(outcome.body(), StandardCharsets.UTF_8), outcome.fault());
-    return ReceiverResponses.read(destination, outcome.status(), outcome::header, text);
+    ResponseText safe =
+        new ResponseText(receivers.redactAnswer(text.text()), text.fault(), text.isFaultInValues());
+    return ReceiverResponses.read(destination, outcome.status(), outcome::header, safe);
   }
 
   private Map<String, String> headersFor(

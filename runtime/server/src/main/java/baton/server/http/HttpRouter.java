@@ -133,7 +133,8 @@ final class HttpRouter {
     }
     authorize(exchange, route, client, server);
     route.onHead().accept(exchange);
-    if (!ids.isEmpty() && !hasGoodId) {
+    // A route that anyone may use takes no request ID, and a provider's own key may be longer.
+    if (!ids.isEmpty() && !hasGoodId && route.accessLevel() != ANYONE) {
       throw RequestIds.INVALID;
     }
     return route;

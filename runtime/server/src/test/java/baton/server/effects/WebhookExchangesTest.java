@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,12 @@ class WebhookExchangesTest {
     Destination destination =
         new Destination(
             URI.create("http://127.0.0.1:" + port),
-            Map.of("Request-Id", "shop-{idempotencyKey}"),
+            Map.of(
+                "Request-Id", "shop-{idempotencyKey}",
+                "X-Api-Key", "sk_live_0123456789/abcdefghij",
+                "Authorization", "Basic YW5uOmh1bnRlcjItaHVudGVyMg==",
+                "Shop-Account", "acct_0123456789012345678901234",
+                "Shop-Version", "2027-01-10"),
             true,
             Set.of(402),
             EffectReceivers.Allowance.UNLIMITED);
@@ -156,6 +162,40 @@ class WebhookExchangesTest {
         assertThat(responses.get()).containsExactly(new Accepted(204, ""));
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HTTP/1.1 200", "HTTP/1.1 200 OK\r\nContent-Type: text/plain\r\n"})
+  void aResponseThatBreaksOffInItsHeadIsNone(String head) throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      aimAt(server.getLocalPort());
+      FutureTask<List<Response>> responses = new FutureTask<>(() -> post(1));
+      Thread.ofVirtual().start(responses);
+      try (Socket socket = server.accept()) {
+        assertThat(socket.getInputStream().read()).isEqualTo('P');
+        socket.getOutputStream().write(head.getBytes(ISO_8859_1));
+        socket.shutdownOutput();
+
+        assertThat(responses.get().getFirst()).isInstanceOf(EffectReceivers.Failed.class);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"m":"bad sk_live_0123456789/abcdefghij","n":1.50} | {"m":"bad [secret]","n":1.50}
+          {"m":["sk_live_\\u0030123456789\\/abc…"]}          | {"m":["[secret]…"]}
+          {"hunter2-hunter2":"YW5uOmh1bnRlcjItaHVudGVyMg=="} | {"[secret]":"[secret]"}
+          no key sk_live_0123456789/abcdefghij               | no key [secret]
+          { "on": "2027-01-10", "to": "acct_0123456789012345678901234", "m": "sk_live_…\\n" } |
+          """)
+  void anAnswerLosesItsCredentialsAndNothingElse(String body, String shown) throws Exception {
+    respondWith(402, "Content-Type", "application/json", body.getBytes(StandardCharsets.UTF_8));
+
+    assertThat(post(1)).containsExactly(new Accepted(402, shown == null ? body : shown));
   }
 
   @Test

@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
-import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** An OpenID Connect issuer on loopback, with one key at a time. */
 final class LocalIssuer implements AutoCloseable {
@@ -30,17 +31,28 @@ final class LocalIssuer implements AutoCloseable {
   final String url = "http://127.0.0.1:" + server.getAddress().getPort();
   private volatile ECKey key;
 
+  /** Makes the entries of the published set from the JSON of the present key. */
+  volatile UnaryOperator<String> listing = UnaryOperator.identity();
+
   LocalIssuer() throws IOException, JOSEException {
     rotate();
     serve(
         "/.well-known/openid-configuration",
         () -> "{\"issuer\":\"%s\",\"jwks_uri\":\"%s/keys\"}".formatted(url, url));
-    serve("/keys", () -> new JWKSet(key).toString());
+    serve("/keys", () -> "{\"keys\":[" + listing.apply(key.toPublicJWK().toJSONString()) + "]}");
     server.start();
   }
 
   void rotate() throws JOSEException {
-    key = new ECKeyGenerator(Curve.P_256).keyID(UUID.randomUUID().toString()).generate();
+    rotateTo(UUID.randomUUID().toString());
+  }
+
+  void rotateTo(String name) throws JOSEException {
+    key = new ECKeyGenerator(Curve.P_256).keyID(name).generate();
+  }
+
+  JWSHeader.Builder header() {
+    return new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID());
   }
 
   JWTClaimsSet.Builder claimsOf(String subject) {
@@ -52,10 +64,11 @@ final class LocalIssuer implements AutoCloseable {
   }
 
   String sign(JWTClaimsSet.Builder claims) throws JOSEException {
-    SignedJWT jwt =
-        new SignedJWT(
-            new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build(),
-            claims.build());
+    return sign(header(), claims.build().toString());
+  }
+
+  String sign(JWSHeader.Builder header, String claims) throws JOSEException {
+    JWSObject jwt = new JWSObject(header.build(), new Payload(claims));
     jwt.sign(new ECDSASigner(key));
     return jwt.serialize();
   }

@@ -13,10 +13,18 @@ import baton.server.http.signin.TokenVerifier;
 import baton.server.http.watch.WatchTable;
 import baton.steps.calls.CallBytes;
 import baton.steps.calls.CallerBytes;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.PlainJWT;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.Signature;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +34,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class SignInTest extends ServerFixture {
@@ -86,6 +97,7 @@ class SignInTest extends ServerFixture {
             issuer.sign(issuer.claimsOf("ada").claim("story", "x".repeat(4_200))),
             new PlainJWT(issuer.claimsOf("ada").build()).serialize(),
             ada.substring(0, ada.lastIndexOf('.')) + bob.substring(bob.lastIndexOf('.')),
+            "bnVsbA.e30.AAAA",
             "no.token.at-all")) {
       assertThat(statusOf(post(GREET, "[]", as(token)))).as(token).isEqualTo(401);
     }
@@ -134,6 +146,93 @@ class SignInTest extends ServerFixture {
     }
 
     assertThat(statusOf(post(GREET, "[]", as(bob)))).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"kty\":\"EC\",\"crv\":\"BP-256\",\"x\":\"AA\",\"y\":\"AA\"}",
+        "{\"kty\":\"RSA\",\"kid\":7,\"x5u\":\"https://issuer.test\"}",
+        "null"
+      })
+  void aWithdrawnKeyEndsWhateverElseIsListed(String odd) throws Exception {
+    issuer.listing = key -> odd + "," + key.replaceFirst("[{]", "{\"x5c\":[\"\"],\"use\":\"\",");
+    issuer.rotate();
+    String next = issuer.sign(issuer.claimsOf("ada"));
+    while (connect().ask(post(GREET, "[]", as(next))).body().contains("not known yet")) {
+      Thread.sleep(200);
+    }
+
+    assertThat(statusOf(post(GREET, "[]", as(next)))).isEqualTo(200);
+    assertThat(statusOf(post(GREET, "[]", as(ada)))).isEqualTo(503);
+  }
+
+  @Test
+  void aKeyMayTakeItsPredecessorsNameAndBeListedTwice() throws Exception {
+    issuer.listing = key -> key + "," + key;
+    issuer.rotateTo(issuer.header().build().getKeyID());
+    String next = issuer.sign(issuer.claimsOf("ada"));
+    while (statusOf(post(GREET, "[]", as(next))) != 200) {
+      Thread.sleep(200);
+    }
+
+    assertThat(statusOf(post(GREET, "[]", as(ada)))).isEqualTo(401);
+  }
+
+  @Test
+  void whatTheSpecificationsAllowIsAdmitted() throws Exception {
+    String claims = issuer.claimsOf("ada").build().toString();
+    String name = "https://shop.example.com/claims/permissions";
+    for (String token :
+        List.of(
+            issuer.sign(issuer.header().type(new JOSEObjectType("application/at+jwt")), claims),
+            issuer.sign(issuer.header().x509CertSHA256Thumbprint(new Base64URL("AAAA")), claims),
+            issuer.sign(issuer.claimsOf("ada").claim(name, Collections.nCopies(200, "read"))))) {
+      assertThat(statusOf(post(GREET, "[]", as(token)))).as(token).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Ed25519, EdDSA", "Ed25519, Ed25519", "Ed448, EdDSA"})
+  void anEdwardsKeyAdmitsOnlyWhatItHasSigned(String curve, String algorithm) throws Exception {
+    KeyPair pair = KeyPairGenerator.getInstance(curve).generateKeyPair();
+    byte[] encoded = pair.getPublic().getEncoded();
+    Base64URL x = Base64URL.encode(Arrays.copyOfRange(encoded, 12, encoded.length));
+    issuer.listing = _ -> "{\"kty\":\"OKP\",\"crv\":\"%s\",\"x\":\"%s\"}".formatted(curve, x);
+    String header = Base64URL.encode("{\"alg\":\"" + algorithm + "\"}") + ".";
+    String signed = header + Base64URL.encode(issuer.claimsOf("ada").build().toString());
+    Signature signer = Signature.getInstance(curve);
+    signer.initSign(pair.getPrivate());
+    signer.update(signed.getBytes(StandardCharsets.UTF_8));
+    String signature = "." + Base64URL.encode(signer.sign());
+
+    awaitAdmitted(signed + signature);
+    String forged = header + Base64URL.encode(issuer.claimsOf("bob").build().toString());
+    assertThat(statusOf(post(GREET, "[]", as(forged + signature)))).isEqualTo(401);
+  }
+
+  @Test
+  void theSubjectAndTheClaimsKeepEveryDigit() throws Exception {
+    String claims =
+        issuer
+            .claimsOf("?")
+            .build()
+            .toString()
+            .replace("\"?\"", "108204268033311374519,\"n\":100.50");
+
+    Submission.Call call = callOf(issuer.sign(issuer.header(), claims), "r1");
+
+    assertThat(CallerBytes.textsIn(CallerBytes.in(call.call())))
+        .containsExactly("108204268033311374519", "n", "100.50");
+  }
+
+  @Test
+  void noTokenCanBeginACallUnderAUsersId() throws Exception {
+    String id = "Idempotency-Key: " + callOf(ada, "r1").requestId();
+    backend.keepsCallGroups = false;
+
+    assertThat(connect().ask(post("/v1/call/Echo/say", "[\"x\"]", as(CALL_TOKEN), id)).body())
+        .contains("kept for a webhook or a signed-in user");
   }
 
   @Test

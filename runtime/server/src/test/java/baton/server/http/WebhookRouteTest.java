@@ -109,6 +109,66 @@ class WebhookRouteTest extends ServerFixture {
     assertThat(third).isEqualTo(second.subList(0, 2));
   }
 
+  @Test
+  void noClientCanBeginACallUnderAWebhooksId() throws Exception {
+    set("Lobby.raw", "github", "good");
+    var lookUp = deliver(BODY, signed("github", SECRET, 0, BODY), 200, Status.COMMITTED).getFirst();
+    backend.keepsCallGroups = false;
+    String id = "Idempotency-Key: " + ((Submission.Lookup) lookUp).requestId();
+    String token = "Authorization: Bearer " + "c".repeat(32);
+
+    assertThat(connect().ask(post("/v1/call/Echo/say", "[\"x\"]", token, id)).body())
+        .contains("kept for a webhook");
+  }
+
+  @Test
+  void aProvidersOwnKeyAndItsSignaturesMayBeLong() throws Exception {
+    set("Lobby.raw", "standard", "good");
+    String[] headers = signed("standard", SECRET, Instant.now().getEpochSecond(), BODY);
+    String signatures = headers[2] + (" v1," + "A".repeat(44)).repeat(12);
+    String[] longer = {headers[0], headers[1], signatures, "Idempotency-Key: " + "k".repeat(200)};
+
+    assertThat(deliver(BODY, longer, 200, Status.COMMITTED)).hasSize(1);
+  }
+
+  @Test
+  void aSignedTextCannotBeCutAtAnotherPlace() throws Exception {
+    set("Lobby.raw", "standard", "good");
+    long now = Instant.now().getEpochSecond();
+    String signature = signed("standard", SECRET, now, "a." + now + ".rest")[2];
+
+    assertThat(
+            statusOf(
+                "rest", "webhook-id: m1." + now + ".a", "webhook-timestamp: " + now, signature))
+        .isEqualTo(401);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "stripe_webhook_secret:",
+        "stripeWebhookSecret_2027",
+        "[production.webhooks]",
+        "//rotated-in-january",
+        "================",
+        "STRIPE_SECRET=whsec_0123456789abcdef",
+        "\"whsec_0123456789abcdef\""
+      })
+  void aLineThatAPersonWroteIsNoSecret(String line) throws Exception {
+    Files.writeString(secrets.resolve("headed"), line + "\n  whsec_9f86d081884c7d659a2feaa0\n");
+
+    assertThat(set("Lobby.raw", "stripe", "headed")).contains("line 1").doesNotContain(line);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"!x7,Q\"p9'Lz=4]m;#", "correct-horse-battery", "9f86d081884c7d65"})
+  void aSecretThatAUserChoseMayHaveAnyForm(String secret) throws Exception {
+    Files.writeString(secrets.resolve("chosen"), secret);
+    set("Lobby.raw", "github", "chosen");
+
+    assertThat(deliver(BODY, signed("github", secret, 0, BODY), 200, Status.COMMITTED)).hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "Lobby.raw, md5, good, --signature must be",

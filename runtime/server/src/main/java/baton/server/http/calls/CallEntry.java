@@ -1,6 +1,7 @@
 package baton.server.http.calls;
 
 import baton.engine.batch.Submission;
+import baton.server.http.exchange.DerivedIds;
 import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
 import baton.steps.calls.BadCall;
@@ -45,8 +46,11 @@ record CallEntry(
       return new CallEntry(id, Submission.Call.read(call), null, false, null);
     }
     Submission.Call submission = new Submission.Call(exchange.storedId(id), call);
-    return RequestIds.isPadded(id)
-        ? new CallEntry(id, null, RequestIds.PADDED, true, submission)
+    if (RequestIds.isPadded(id)) {
+      return new CallEntry(id, null, RequestIds.PADDED, true, submission);
+    }
+    return exchange.isReserved(id, catalogue)
+        ? new CallEntry(id, null, DerivedIds.RESERVED, true, submission)
         : of(id, submission);
   }
 

@@ -72,6 +72,9 @@ public final class HttpExchange {
 
   private Map<String, String> keptHeaders = Map.of();
 
+  /** Whether that is a webhook's, which this worker has made. */
+  public boolean hasWebhookId;
+
   /** Null unless its token is a signed-in user's. */
   public SignedInUser user;
 
@@ -173,10 +176,10 @@ public final class HttpExchange {
    */
   public void keepHeaders(List<String> names) {
     keptHeaders = new HashMap<>();
-    names.forEach(name -> keptHeaders.put(name, shortHeader(name)));
+    names.forEach(name -> keptHeaders.put(name, head.headers().get(name)));
   }
 
-  /** Null if it is missing, is too long or was not kept. */
+  /** Null if it is missing or was not kept. */
   public String keptHeader(String name) {
     return keptHeaders.get(name);
   }
@@ -240,6 +243,11 @@ public final class HttpExchange {
   /** The ID under which the cluster knows a request that its client names so. */
   public String storedId(String clientsId) {
     return user == null ? clientsId : user.storedId(clientsId);
+  }
+
+  /** Whether a call under that ID would use up one that is a webhook's or a user's. */
+  public boolean isReserved(String clientsId, Catalogue catalogue) {
+    return user == null && !hasWebhookId && DerivedIds.isReserved(clientsId, catalogue);
   }
 
   /** Throws a 401 if its token has been revoked since its head arrived. */

@@ -1,7 +1,6 @@
 package baton.server.http.exchange;
 
 import baton.Caller;
-import baton.engine.state.DatedIds;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.CallerBytes;
 import baton.steps.calls.Catalogue;
@@ -41,12 +40,9 @@ public final class SignedInUser {
 
   /**
    * The ID under which the cluster knows this user's request. So no user can name, or use up,
-   * another's. A dated ID keeps its date, and so still expires. Stored replies depend on this, so
-   * it must never change.
+   * another's.
    */
   public String storedId(String id) {
-    byte[] hash = CallerBytes.hashOf(subject, id);
-    long millis = DatedIds.millisOf(id);
-    return millis == DatedIds.UNDATED ? CallerBytes.undatedId(hash) : DatedIds.of(millis, hash);
+    return DerivedIds.ofUser(subject, id);
   }
 }

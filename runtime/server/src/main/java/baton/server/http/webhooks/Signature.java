@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
@@ -35,7 +36,8 @@ enum Signature {
                 body,
                 Stream.of("webhook-id", "webhook-timestamp", "webhook-signature")
                     .collect(Collectors.toMap(name -> name, name -> List.of(headers.apply(name)))));
-        return !headers.apply("webhook-id").isEmpty();
+        String id = headers.apply("webhook-id");
+        return !id.isEmpty() && !TIME_IN_AN_ID.matcher(id).find();
       } catch (WebhookVerificationException | EmptyWebhookSecretException wrong) {
         return false;
       }
@@ -99,6 +101,9 @@ enum Signature {
           "Stripe-Signature",
           "X-Hub-Signature-256",
           "X-Shopify-Hmac-Sha256");
+
+  /** The signed text is {@code id.time.body}, so one with such an ID could be cut in two ways. */
+  private static final Pattern TIME_IN_AN_ID = Pattern.compile("[.][0-9]{10}([.]|$)");
 
   /** As in the library for Standard Webhooks. */
   private static final long TOLERANCE_SECONDS = 300;

@@ -3,19 +3,18 @@ package baton.server.http.webhooks;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.port.Provider;
-import baton.engine.state.DatedIds;
 import baton.server.effects.SecretFiles;
+import baton.server.effects.SecretLines;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.CallRoutes;
+import baton.server.http.exchange.DerivedIds;
 import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
 import baton.steps.calls.BadCall;
-import baton.steps.calls.CallerBytes;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
@@ -37,17 +36,10 @@ public final class WebhookRoute {
   private static final int MAX_TRIES = 100;
   private static final int MIN_SECRET_CHARS = 16;
 
-  /** Deliveries share no time, so the ID has a date that every cluster takes and none outlives. */
-  private static final long ID_MILLIS = Instant.parse("9999-01-01T00:00:00Z").toEpochMilli();
-
-  /** No user has this subject, so none can name a webhook's ID. */
-  private static final String NO_SUBJECT = "";
-
   private record Delivery(Provider.WebhookSource source, String identity, String body) {
     /** Stored replies depend on this, so it must never change. */
     String idOfTry(int number) {
-      String name = source.name() + " " + number + " " + identity;
-      return DatedIds.of(ID_MILLIS, CallerBytes.hashOf(NO_SUBJECT, name));
+      return DerivedIds.ofWebhook(source.name() + " " + number + " " + identity);
     }
   }
 
@@ -128,6 +120,7 @@ public final class WebhookRoute {
           } else if (status == SubmissionReply.Status.UNKNOWN) {
             String[] workflow = delivery.source.workflow().split("\\.", 2);
             exchange.id = id;
+            exchange.hasWebhookId = true;
             calls.call(
                 exchange,
                 catalogue -> catalogue.encodeWebhook(workflow[0], workflow[1], delivery.body));
@@ -167,17 +160,21 @@ public final class WebhookRoute {
   }
 
   private static List<String> secretsIn(String text, Path file) {
-    List<String> secrets =
-        text.lines()
-            .map(String::strip)
-            .filter(line -> !line.isEmpty() && !line.startsWith("#"))
-            .toList();
-    if (secrets.isEmpty()
-        || !secrets.stream()
-            .allMatch(secret -> secret.matches("[!-~]{" + MIN_SECRET_CHARS + ",}"))) {
-      throw new IllegalArgumentException(
-          "%s must have a secret on each line, of at least %d ASCII characters and no space."
-              .formatted(file, MIN_SECRET_CHARS));
+    List<SecretLines.Line> lines = SecretLines.in(text);
+    List<String> secrets = lines.stream().map(SecretLines.Line::text).toList();
+    UnaryOperator<String> problems = SecretLines.problemsAmong(secrets);
+    String rule =
+        "%s must have a secret of at least %d characters on each line, and a # before any other."
+            .formatted(file, MIN_SECRET_CHARS);
+    for (SecretLines.Line line : lines) {
+      String problem =
+          line.text().length() < MIN_SECRET_CHARS ? "is shorter" : problems.apply(line.text());
+      if (problem != null) {
+        throw new IllegalArgumentException("%s Its %s %s.".formatted(rule, line, problem));
+      }
+    }
+    if (secrets.isEmpty()) {
+      throw new IllegalArgumentException(rule);
     }
     return secrets;
   }
