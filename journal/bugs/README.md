@@ -10,8 +10,6 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [The migration of a merged branch never ran](releases-3-number-used-twice.md)
 - [A migration made two objects of one, and passed over constants](releases-9-one-object-became-two.md)
 - [An old call's tip became a discount](releases-10-parameters-beside-an-optional.md)
-## The bugs of 0.4.0's connectors, clients and access
-
 - [A Kafka offset was stored without its history](connectors-1-offsets-without-their-history.md)
 - [A report read nulls across a deploy, and a deploy dropped users' objects](connectors-5-nulls-across-a-deploy.md)
 - [The copy in SQL changed some values](connectors-10-values-that-the-copy-changed.md)
@@ -19,6 +17,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [The Java client could not take a large result, and a cut response became an answer](connectors-16-large-results-and-cut-responses.md)
 - [TypeScript dropped optional arguments, and read a missing field as undefined](connectors-17-typescript-and-absent-members.md)
 - [Commands never got past a frozen worker](edges-4-commands-and-a-frozen-worker.md)
+- [A job passed over a new subclass, and two smaller finds at the edges](edges-6-stale-code-slow-lines-and-deflate.md)
 - [A withdrawn key went on admitting, and ordinary tokens were refused](access-1-keys-and-tokens.md)
 - [An echoed secret entered the log, and a heading was a secret](access-2-secrets-in-answers-and-files.md)
 - [A caller could use up a webhook's or a user's ID](access-3-ids-that-baton-derives.md)

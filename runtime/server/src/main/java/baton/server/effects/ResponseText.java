@@ -31,9 +31,9 @@ record ResponseText(String text, String fault, boolean isFaultInValues) {
     }
     String encoding = header.apply("Content-Encoding").orElse("");
     if (encoding.matches("(?i).*(gzip|deflate|compress|br|zstd).*")) {
+      // It has no text. Its bytes could pass for an error page, as each zlib stream begins with x.
       return new ResponseText(
-          new String(body, StandardCharsets.UTF_8),
-          "it has Content-Encoding " + encoding + ", which Baton did not ask for");
+          "", "it has Content-Encoding " + encoding + ", which Baton did not ask for");
     }
     // A name that is unknown, such as utf8mb4, says no more than none.
     Charset charset =

@@ -269,7 +269,7 @@ final class HttpRouter {
         get(
             "v1/openapi.json",
             USERS_CALLERS_AND_OPERATORS,
-            (exchange, _) -> exchange.respond(admin.openApi(exchange))),
+            (exchange, _) -> admin.openApi(exchange)),
         page("", ANYONE, () -> ConsoleFiles.get("index.html")),
         page("console", ANYONE, () -> ConsoleFiles.get("index.html")),
         get(

@@ -118,6 +118,13 @@ class WebhookExchangesTest {
   }
 
   @Test
+  void aCompressedRefusalIsNoErrorPageThoughItBeginsWithALetter() throws Exception {
+    respondWith(402, "Content-Encoding", "deflate", new byte[] {'x', (byte) 0x9c, 3, 0});
+
+    assertThat(((Accepted) post(1).getFirst()).bodyFault()).contains("Content-Encoding");
+  }
+
+  @Test
   void theStatusOfAnOverlongResponseStillCounts() throws Exception {
     respondWith(200, "Content-Type", "text/html", new byte[300_000]);
 

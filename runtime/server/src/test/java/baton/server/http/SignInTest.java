@@ -263,6 +263,29 @@ class SignInTest extends ServerFixture {
   }
 
   @Test
+  void norDoesItDescribeItsCodeOrJudgeCallsByIt() throws Exception {
+    backend.keepsCallGroups = true;
+    String batch = "[{\"id\":\"b\",\"class\":\"Echo\",\"method\":\"say\",\"args\":[\"x\"]}]";
+    Thread engine = Thread.ofPlatform().daemon().start(this::refuseUntilInterrupted);
+    try {
+      assertThat(statusOf(get("/v1/openapi.json", as(CALL_TOKEN)))).isEqualTo(503);
+      assertThat(statusOf(post("/v1/check", batch, as(CALL_TOKEN)))).isEqualTo(503);
+    } finally {
+      engine.interrupt();
+    }
+  }
+
+  private void refuseUntilInterrupted() {
+    try {
+      while (true) {
+        backend.kept.take().retryRest();
+      }
+    } catch (InterruptedException _) {
+      // The test has ended.
+    }
+  }
+
+  @Test
   void aUsersWatchesAreBoundedAndLeaveRoomForOthers() throws Exception {
     backend.keepsCallGroups = true;
     Thread engine = Thread.ofPlatform().daemon().start(this::answerReadsUntilInterrupted);

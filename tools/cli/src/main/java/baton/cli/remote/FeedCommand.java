@@ -5,6 +5,7 @@ import baton.command.UsageException;
 import baton.server.archive.Mark;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -131,13 +132,13 @@ public final class FeedCommand implements Callable<Integer> {
 
   /** Returns when the stream ends, or enough has been printed. */
   private void follow(InputStream body, FileChannel spool) throws IOException {
-    BufferedReader lines = new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8));
+    BufferedReader lines =
+        new BufferedReader(new InputStreamReader(heard(body), StandardCharsets.UTF_8));
     Writer held = new BufferedWriter(Channels.newWriter(spool.truncate(0), StandardCharsets.UTF_8));
     heardAtNanos.set(System.nanoTime());
     Thread watchdog = Thread.ofVirtual().start(() -> closeWhenSilent(body));
     try {
       for (String line = nextLine(lines); line != null; line = nextLine(lines)) {
-        heardAtNanos.set(System.nanoTime());
         held.append(line).append('\n');
         Matcher mark = MARK.matcher(line); // A stream that breaks may end with part of a line.
         if (!mark.matches()) {
@@ -153,6 +154,18 @@ public final class FeedCommand implements Callable<Integer> {
     } finally {
       watchdog.interrupt();
     }
+  }
+
+  /** Any byte is a sign of life, since one line may take minutes on a slow link. */
+  private InputStream heard(InputStream body) {
+    return new FilterInputStream(body) {
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        int count = super.read(bytes, offset, length);
+        heardAtNanos.set(System.nanoTime());
+        return count;
+      }
+    };
   }
 
   private static String nextLine(BufferedReader lines) {

@@ -236,12 +236,13 @@ public final class AdminRoutes {
     await(exchange, backend.admin().purge(id, query.text("only").isEmpty()));
   }
 
-  /** It describes only what the request's token may use. */
-  public Response openApi(HttpExchange exchange) {
-    Catalogue catalogue = calls.program().catalogue();
+  /** It describes only what the request's token may use, and only the cluster's present code. */
+  public void openApi(HttpExchange exchange) {
+    Program program = calls.program();
+    Catalogue catalogue = program.catalogue();
     CallRights rights =
         exchange.user == null ? exchange.rights : CallRights.only(catalogue.signedInNames());
-    return json(OpenApi.describe(catalogue, rights));
+    calls.respondIfCodeIsCurrent(exchange, program, json(OpenApi.describe(catalogue, rights)));
   }
 
   /** The workflows, the entity classes, and the steps that the compiler made. */

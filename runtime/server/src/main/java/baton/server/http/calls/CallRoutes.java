@@ -179,12 +179,7 @@ public final class CallRoutes {
               json.ascii(",\"problem\":").string(refusal.getMessage()).mark('}');
             }
           }
-          Response response = Response.json(200, json.mark(']'));
-          if (entries.stream().anyMatch(CallRoutes::isUnknown)) {
-            respondIfCodeIsCurrent(exchange, program, response);
-          } else {
-            exchange.respond(response);
-          }
+          respondIfCodeIsCurrent(exchange, program, Response.json(200, json.mark(']')));
         });
   }
 
@@ -192,7 +187,9 @@ public final class CallRoutes {
     return entry.refusal() != null && entry.refusal().kind == Refusal.Kind.UNKNOWN;
   }
 
-  /** A worker may have missed a deploy, so it says "unknown" only after a look-up in a batch. */
+  /**
+   * A worker may have missed a deploy, so it speaks of its code only after a look-up in a batch.
+   */
   public void respondIfCodeIsCurrent(HttpExchange exchange, Program program, Response response) {
     submit(
         exchange,
