@@ -56,7 +56,7 @@ public class AtomicReference<V> implements Serializable {
   public final V getAndUpdate(UnaryOperator<V> function) {
     while (true) {
       V old = value;
-      if (setIfStill(old, function.apply(old))) {
+      if (batonSetIfStill(old, function.apply(old))) {
         return old;
       }
     }
@@ -70,7 +70,7 @@ public class AtomicReference<V> implements Serializable {
   public final V getAndAccumulate(V operand, BinaryOperator<V> function) {
     while (true) {
       V old = value;
-      if (setIfStill(old, function.apply(old, operand))) {
+      if (batonSetIfStill(old, function.apply(old, operand))) {
         return old;
       }
     }
@@ -82,7 +82,7 @@ public class AtomicReference<V> implements Serializable {
   }
 
   /** {@code ==} would abort on these classes, since an equal one might be a copy. */
-  private boolean setIfStill(V old, V next) {
+  private boolean batonSetIfStill(V old, V next) {
     boolean comparesByValue =
         old instanceof BigDecimal
             || old instanceof BigInteger

@@ -127,7 +127,7 @@ public class ConcurrentHashMap<K, V> extends AbstractMap<K, V>
     try {
       return entries.computeIfAbsent(requireNonNull(key), function);
     } catch (ConcurrentModificationException _) {
-      throw changedByItsFunction();
+      throw batonChangedByItsFunction();
     }
   }
 
@@ -136,7 +136,7 @@ public class ConcurrentHashMap<K, V> extends AbstractMap<K, V>
     try {
       return entries.computeIfPresent(requireNonNull(key), function);
     } catch (ConcurrentModificationException _) {
-      throw changedByItsFunction();
+      throw batonChangedByItsFunction();
     }
   }
 
@@ -145,7 +145,7 @@ public class ConcurrentHashMap<K, V> extends AbstractMap<K, V>
     try {
       return entries.compute(requireNonNull(key), function);
     } catch (ConcurrentModificationException _) {
-      throw changedByItsFunction();
+      throw batonChangedByItsFunction();
     }
   }
 
@@ -154,12 +154,12 @@ public class ConcurrentHashMap<K, V> extends AbstractMap<K, V>
     try {
       return entries.merge(requireNonNull(key), value, function);
     } catch (ConcurrentModificationException _) {
-      throw changedByItsFunction();
+      throw batonChangedByItsFunction();
     }
   }
 
   /** What the JDK does then depends on the keys' places in its table. */
-  private static Error changedByItsFunction() {
+  private static Error batonChangedByItsFunction() {
     return Refusals.unsupported(
         "a ConcurrentHashMap was changed by a function that it was running");
   }

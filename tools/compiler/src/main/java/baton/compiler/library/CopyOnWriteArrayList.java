@@ -34,12 +34,12 @@ public class CopyOnWriteArrayList<E> extends AbstractList<E> implements RandomAc
 
   @Override
   public E get(int index) {
-    return elements.get(checked(index));
+    return elements.get(batonChecked(index));
   }
 
   @Override
   public E set(int index, E element) {
-    return elements.set(checked(index), element);
+    return elements.set(batonChecked(index), element);
   }
 
   @Override
@@ -68,7 +68,7 @@ public class CopyOnWriteArrayList<E> extends AbstractList<E> implements RandomAc
 
   @Override
   public E remove(int index) {
-    return elements.remove(checked(index));
+    return elements.remove(batonChecked(index));
   }
 
   @Override
@@ -112,17 +112,17 @@ public class CopyOnWriteArrayList<E> extends AbstractList<E> implements RandomAc
 
   @Override
   public Iterator<E> iterator() {
-    return snapshot().iterator();
+    return batonSnapshot().iterator();
   }
 
   @Override
   public ListIterator<E> listIterator(int index) {
-    return snapshot().listIterator(index);
+    return batonSnapshot().listIterator(index);
   }
 
   @Override
   public Spliterator<E> spliterator() {
-    return snapshot().spliterator();
+    return batonSnapshot().spliterator();
   }
 
   @Override
@@ -135,11 +135,11 @@ public class CopyOnWriteArrayList<E> extends AbstractList<E> implements RandomAc
     throw Refusals.unsupported("a view of a CopyOnWriteArrayList. Use an ArrayList");
   }
 
-  private List<E> snapshot() {
+  private List<E> batonSnapshot() {
     return Collections.unmodifiableList(new ArrayList<>(elements));
   }
 
-  private int checked(int index) {
+  private int batonChecked(int index) {
     if (index < 0 || index >= elements.size()) {
       throw new ArrayIndexOutOfBoundsException(
           "Index " + index + " out of bounds for length " + elements.size());

@@ -29,16 +29,16 @@ public class StringTokenizer implements Enumeration<Object> {
   }
 
   public boolean hasMoreTokens() {
-    return startOfToken(position) < text.length();
+    return batonStartOfToken(position) < text.length();
   }
 
   public String nextToken() {
-    position = startOfToken(position);
+    position = batonStartOfToken(position);
     if (position == text.length()) {
       throw new NoSuchElementException();
     }
     int start = position;
-    position = endOfToken(start);
+    position = batonEndOfToken(start);
     return text.substring(start, position);
   }
 
@@ -59,23 +59,25 @@ public class StringTokenizer implements Enumeration<Object> {
 
   public int countTokens() {
     int count = 0;
-    for (int at = startOfToken(position); at < text.length(); at = startOfToken(endOfToken(at))) {
+    for (int at = batonStartOfToken(position);
+        at < text.length();
+        at = batonStartOfToken(batonEndOfToken(at))) {
       count++;
     }
     return count;
   }
 
-  private int startOfToken(int from) {
+  private int batonStartOfToken(int from) {
     Objects.requireNonNull(delimiters);
-    return returnsDelimiters ? from : skip(from, true);
+    return returnsDelimiters ? from : batonSkip(from, true);
   }
 
-  private int endOfToken(int start) {
-    int end = skip(start, false);
+  private int batonEndOfToken(int start) {
+    int end = batonSkip(start, false);
     return end > start ? end : text.offsetByCodePoints(start, 1);
   }
 
-  private int skip(int from, boolean skipsDelimiters) {
+  private int batonSkip(int from, boolean skipsDelimiters) {
     int at = from;
     while (at < text.length()) {
       int character = text.codePointAt(at);

@@ -6,6 +6,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
+import baton.compiler.jdk.RenameLibrary;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,10 +15,15 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Makes a class declare two kinds of method that it only inherits, each as a call of {@code super}.
- * One is an entity's default methods, so that they get gates and run inside the entity, like its
- * others. The other is a method of the JDK's that implements one of the application's interfaces,
- * so that the stages which charge for and redirect calls into the JDK have a call to see.
+ * Makes a class declare three kinds of method that it only inherits, each as a call of {@code
+ * super}. One is an entity's default methods, so that they get gates and run inside the entity,
+ * like its others. Another is a method of the JDK's that implements one of the application's
+ * interfaces, so that the stages which charge for and redirect calls into the JDK have a call to
+ * see.
+ *
+ * <p>The last is every method that the subclass of a stand-in has from the application's
+ * interfaces, even an abstract one. The JVM looks in superclasses first, and would find any inner
+ * method of that name, in this release's stand-in or in a later one's.
  */
 public final class DeclareInherited {
   private record Inherited(ClassNode heir, Method method, String through) {}
@@ -36,6 +42,15 @@ public final class DeclareInherited {
           found.add(new Inherited(heir, selected, through(heir, selected, hierarchy)));
         } else if (selected != null && isOverridableInTheJdk(selected, application)) {
           found.add(new Inherited(heir, selected, heir.superName));
+        }
+      }
+    }
+    for (ClassNode heir : application.classes()) {
+      if (RenameLibrary.hasStandIn(hierarchy.jdkBase(heir.name))) {
+        for (Method declared : interfaceMethodsOf(heir, application)) {
+          if (declared.equals(hierarchy.select(heir.name, declared))) {
+            found.add(new Inherited(heir, declared, through(heir, declared, hierarchy)));
+          }
         }
       }
     }
@@ -64,15 +79,23 @@ public final class DeclareInherited {
   }
 
   /** The direct supertype by way of which the class has the method. */
-  private static String through(ClassNode entity, Method method, Hierarchy hierarchy) {
-    return entity.interfaces.stream()
+  private static String through(ClassNode heir, Method method, Hierarchy hierarchy) {
+    return heir.interfaces.stream()
         .filter(direct -> hierarchy.isSubtype(direct, method.owner().name))
         .findFirst()
-        .orElse(entity.superName);
+        .orElse(heir.superName);
   }
 
   private static void declare(Inherited inherited, Hierarchy hierarchy) {
     MethodNode original = inherited.method().node();
+    if (inherited.method().is(ACC_ABSTRACT)) {
+      int access = ACC_PUBLIC | ACC_SYNTHETIC | ACC_ABSTRACT;
+      inherited
+          .heir()
+          .methods
+          .add(new MethodNode(access, original.name, original.desc, null, null));
+      return;
+    }
     Code code = new Code().self().loadAll(Type.getArgumentTypes(original.desc), 1);
     code.invoke(INVOKESPECIAL, hierarchy.find(inherited.through()), original.name, original.desc);
     code.returnValue(Type.getReturnType(original.desc));
