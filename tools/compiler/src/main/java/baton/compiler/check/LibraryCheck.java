@@ -79,6 +79,7 @@ final class LibraryCheck {
   private final Application application;
   private final Hierarchy hierarchy;
   private final ViolationReporter findings;
+  private final AccessRules accessRules;
   private final Map<CallTarget, Verdict> verdicts = new HashMap<>();
 
   private final Set<List<Object>> refusedToMake = new HashSet<>();
@@ -99,6 +100,7 @@ final class LibraryCheck {
     this.application = application;
     this.hierarchy = application.hierarchy();
     this.findings = findings;
+    accessRules = new AccessRules(application);
   }
 
   void run() {
@@ -159,6 +161,8 @@ final class LibraryCheck {
           List.of(site),
           Names.simple(used) + RuntimeRefusals.UNUSABLE + why,
           RuntimeRefusals.DO_WITHOUT);
+    } else if (accessRules.obstacleAt(site) instanceof String obstacle) {
+      findings.code(Rule.UNSUPPORTED_LIBRARY, List.of(site), obstacle, MISSING);
     } else if (call != null) {
       checkCall(site, call);
     } else if (instruction instanceof FieldInsnNode access) {
