@@ -1,5 +1,7 @@
 # Digests from the undo log
 
+[0.4.1 went back on this](590-one-digest-and-a-way-on.md), so these commands need 0.4.0.
+
 ```sh
 mvn -pl verification/conformance -am test -Dtest='ContentHashTest,WriteDigestTest'
 bin/baton simulate schedule --seeds 500

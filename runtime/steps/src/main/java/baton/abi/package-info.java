@@ -12,7 +12,7 @@
  *   <li>{@code meter} counts a transaction's work and memory.
  *   <li>{@code journal} undoes its changes.
  *   <li>{@code codec} turns values into bytes and back.
- *   <li>{@code digest} hashes an entity, or what a transaction has changed in it.
+ *   <li>{@code digest} hashes an entity as the batches of 0.4.0 do.
  *   <li>{@code values} has the barriers, and the rules for what passes between entities.
  *   <li>{@code jar} loads a compiled application.
  *   <li>{@code charges} says what loops, allocations and the JDK's methods cost.

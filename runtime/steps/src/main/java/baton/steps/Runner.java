@@ -22,9 +22,6 @@ public interface Runner {
    */
   int HEAP_BYTES_FOR_A_STORED_BYTE = 4;
 
-  /** See {@link #changeOfContentHash}. */
-  long UNKNOWN_CHANGE = Long.MIN_VALUE;
-
   /** What one transaction has left on this worker for its later visits, such as parked frames. */
   interface Parking {
     /** Forgets every frame, and frees what they hold. The parking may then be used afresh. */
@@ -114,15 +111,9 @@ public interface Runner {
     return contentHash(seed, decode(type, key, state));
   }
 
-  /**
-   * What a transaction that has ended has added to the entity's {@link #contentHash}, or {@link
-   * #UNKNOWN_CHANGE} if only a walk of the whole entity could tell.
-   *
-   * @param savepoints its first {@code count} numbers are pairs, between which lie all the entries
-   *     of the undo log that were made in that entity, oldest first
-   */
-  default long changeOfContentHash(long seed, Entity entity, int[] savepoints, int count) {
-    return UNKNOWN_CHANGE;
+  /** Whether the entity of the last {@link #contentHash} holds a view of a list. */
+  default boolean lastHashMetListView() {
+    return false;
   }
 
   /**

@@ -13,6 +13,7 @@ import baton.steps.bytes.Tag;
  *     on every worker that ran a call, and empty if it is not known
  * @param digestsWrites whether the digest covers what the calls wrote, and not only their replies
  * @param digestsTerms whether it does so as {@link WriteDigest#OF_TERMS} says
+ * @param notesReplies whether the log has a {@link ReplyNote} for each of its calls
  */
 public record Batch(
     @Tag(1) long firstPosition,
@@ -23,7 +24,8 @@ public record Batch(
     @Tag(6) IdRules idRules,
     @Tag(7) String environment,
     @Tag(value = 8, since = 16) boolean digestsWrites,
-    @Tag(value = 9, since = 17) boolean digestsTerms) {
+    @Tag(value = 9, since = 17) boolean digestsTerms,
+    @Tag(value = 10, since = 18) boolean notesReplies) {
   /** One of no known environment. */
   public Batch(
       long firstPosition,
@@ -32,7 +34,7 @@ public record Batch(
       long seedLow,
       Limits limits,
       IdRules idRules) {
-    this(firstPosition, timeMillis, seedHigh, seedLow, limits, idRules, "", true, true);
+    this(firstPosition, timeMillis, seedHigh, seedLow, limits, idRules, "", true, false, true);
   }
 
   /** One that refuses no ID. */
@@ -56,7 +58,7 @@ public record Batch(
     return digestsTerms ? WriteDigest.OF_TERMS : WriteDigest.OF_FORMS;
   }
 
-  public Batch in(String otherEnvironment, WriteDigest digest) {
+  public Batch in(String otherEnvironment, WriteDigest digest, boolean withNotes) {
     return new Batch(
         firstPosition,
         timeMillis,
@@ -66,7 +68,8 @@ public record Batch(
         idRules,
         otherEnvironment,
         digest != WriteDigest.NONE,
-        digest == WriteDigest.OF_TERMS);
+        digest == WriteDigest.OF_TERMS,
+        withNotes);
   }
 
   public Batch movedTo(long position, long laterTimeMillis, IdRules laterRules) {
@@ -79,6 +82,7 @@ public record Batch(
         laterRules,
         environment,
         digestsWrites,
-        digestsTerms);
+        digestsTerms,
+        notesReplies);
   }
 }

@@ -1,11 +1,14 @@
 package baton.engine.batch;
 
+import baton.steps.Outcome;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.MalformedBytes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -26,8 +29,19 @@ public record BatchPart(
   /**
    * @param imposedError null, or the JSON of an abort that came from a worker's lack of memory and
    *     not from the code. A replay gives it again without running the call
+   * @param note null before cluster version 18, and in a batch that a restore has cut short
    */
-  public record LoggedCall(int group, long position, Submission.Call call, byte[] imposedError) {}
+  public record LoggedCall(
+      int group, long position, Submission.Call call, byte[] imposedError, ReplyNote note) {
+    public LoggedCall(int group, long position, Submission.Call call, byte[] imposedError) {
+      this(group, position, call, imposedError, null);
+    }
+
+    /** See {@link ReplyNote#asFirstWorded}. */
+    public Outcome asFirstWorded(Outcome replayed) {
+      return note == null ? replayed : note.asFirstWorded(replayed);
+    }
+  }
 
   /** The type's number is that of the code that ran the batch, which also replays it. */
   public record LoggedKey(int group, int typeNumber, String key) {}
@@ -46,6 +60,9 @@ public record BatchPart(
 
   /** In place of a key's group, for an {@link UndigestedKey}. */
   private static final int UNDIGESTED = Integer.MAX_VALUE - 1;
+
+  /** Likewise, for the {@link ReplyNote}s of the calls since the last header. */
+  private static final int NOTES = Integer.MAX_VALUE - 2;
 
   private static final int HEADER = 0;
   private static final int CALL = 1;
@@ -79,6 +96,18 @@ public record BatchPart(
 
     public void addUndigested(int typeNumber, String key) {
       addKey(UNDIGESTED, typeNumber, key);
+    }
+
+    /**
+     * Call it once, after the last call.
+     *
+     * @param marks one for each call, in the order in which those were added
+     * @param errors by the same index
+     */
+    public void addNotes(DigestParts digests, byte[] marks, SortedMap<Integer, byte[]> errors) {
+      out.writeUnsigned(KEY).writeUnsigned(NOTES).writeBytes(marks).writeUnsigned(errors.size());
+      errors.forEach((index, error) -> out.writeUnsigned(index).writeBytes(error));
+      digests.writeTo(out);
     }
 
     public void addStrike(int group, int transaction) {
@@ -192,11 +221,31 @@ public record BatchPart(
         int group = in.readBelow(Integer.MAX_VALUE);
         if (group == UNDIGESTED) {
           part.undigested.add(new UndigestedKey(firstPosition, tag - KEY, in.readString()));
+        } else if (group == NOTES) {
+          readNotes(in, part.calls);
         } else {
           part.keys.add(new LoggedKey(group, tag - KEY, in.readString()));
         }
       }
     }
     return part;
+  }
+
+  private static void readNotes(ByteReader in, List<LoggedCall> calls) {
+    byte[] marks = in.readBytes();
+    if (marks.length > calls.size()) {
+      throw new MalformedBytes("a batch has more notes than calls");
+    }
+    byte[][] errors = new byte[marks.length][];
+    for (int left = in.readBelow(marks.length + 1); left > 0; left--) {
+      errors[in.readBelow(marks.length)] = in.readBytes();
+    }
+    DigestParts digests = DigestParts.readFrom(in);
+    List<LoggedCall> noted = calls.subList(calls.size() - marks.length, calls.size());
+    for (int i = 0; i < marks.length; i++) {
+      LoggedCall bare = noted.get(i);
+      ReplyNote note = new ReplyNote(marks[i], errors[i], digests);
+      noted.set(i, new LoggedCall(bare.group, bare.position, bare.call, bare.imposedError, note));
+    }
   }
 }

@@ -5,6 +5,7 @@ import baton.steps.Outcome;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteSlice;
 import baton.steps.calls.Errors;
+import baton.steps.calls.ResultDetails;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
@@ -33,6 +34,15 @@ public final class OutcomeDigest {
     return hash(
         position << 1 | (hasCommitted ? 1 : 0),
         new ByteReader(hasCommitted ? body : Errors.withoutTrace(body)));
+  }
+
+  /**
+   * Of what a reply means: whether it committed, and its result or its error's type. That leaves
+   * out an error's message and a result's description, which are only its wording.
+   */
+  public static long ofMeaning(long position, boolean hasCommitted, byte[] body) {
+    int length = hasCommitted ? ResultDetails.resultLength(body) : Errors.typeLength(body);
+    return hash(position << 1 | (hasCommitted ? 1 : 0), new ByteSlice(body, 0, length).reader());
   }
 
   /** Of one version of an entity. That of an entity which does not exist is zero. */

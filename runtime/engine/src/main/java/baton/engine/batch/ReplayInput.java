@@ -33,7 +33,11 @@ public final class ReplayInput {
   }
 
   public static long bytesOf(BatchPart.LoggedCall logged) {
-    return OVERHEAD_BYTES + (long) logged.call().requestId().length() + logged.call().call().length;
+    byte[] error = logged.note() == null ? null : logged.note().error();
+    return OVERHEAD_BYTES
+        + (long) logged.call().requestId().length()
+        + logged.call().call().length
+        + (error == null ? 0 : error.length);
   }
 
   public void add(BatchPart part) {

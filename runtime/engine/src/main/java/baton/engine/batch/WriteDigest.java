@@ -8,7 +8,7 @@ public enum WriteDigest {
   NONE,
   /** It hashes each entity's canonical form, which takes a walk of all of it. */
   OF_FORMS,
-  /** It sums the terms of each entity's content, most of whose changes need no walk. */
+  /** It sums the terms of each entity's content. Only a leader of 0.4.0 asks for that. */
   OF_TERMS;
 
   /** What sets one entity's hashes apart from another's. */

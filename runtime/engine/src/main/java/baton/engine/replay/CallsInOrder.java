@@ -3,7 +3,6 @@ package baton.engine.replay;
 import baton.abi.EntityType;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
-import baton.engine.batch.OutcomeDigest;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.engine.state.StateKey;
@@ -16,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -40,7 +40,7 @@ public final class CallsInOrder implements StepExecutor.Scope<ValueSlot> {
   private final Map<StateKey, ValueSlot> slots = new HashMap<>();
   private final Set<BatchPart.UndigestedKey> undigested = new HashSet<>();
   private final ReplayedWrites writes;
-  private long outcomeDigest;
+  private BatchComparison comparison = new BatchComparison();
   private long addedBytes;
 
   // Of the call in progress.
@@ -72,16 +72,18 @@ public final class CallsInOrder implements StepExecutor.Scope<ValueSlot> {
     isWatched = watches;
     Outcome outcome =
         logged.imposedError() == null
-            ? executor.runWhole(this, batch.factsAt(logged.position()), logged.call())
+            ? logged.asFirstWorded(
+                executor.runWhole(this, batch.factsAt(logged.position()), logged.call()))
             : new Outcome.Aborted(logged.imposedError());
     if (outcome instanceof Outcome.Committed) {
       written.forEach(this::keep);
     } else {
       executor.undo().revert(0, executor.undo().savepoint());
     }
-    writes.endCall();
+    executor.undo().clear();
+    written.forEach(each -> each.setChanged(false));
     written.clear();
-    outcomeDigest += OutcomeDigest.of(logged.position(), outcome);
+    comparison.addCall(batch, logged, outcome);
 
     List<Touch> touched = new ArrayList<>(watchedBefore.size());
     watchedBefore.forEach(
@@ -90,12 +92,19 @@ public final class CallsInOrder implements StepExecutor.Scope<ValueSlot> {
     return new Result(outcome, touched);
   }
 
-  /** What the calls since the last time add to the log's digest. Call it after each batch. */
-  public long takeDigest() {
-    long digest = outcomeDigest + writes.takeDigest();
-    outcomeDigest = 0;
+  /**
+   * Call it after each batch. Returns false if a recovery would stop at that batch.
+   *
+   * @param loggedDigest what its calls first added to the log's digest, if that is known
+   * @param isWhole whether all its calls have run
+   */
+  public boolean endBatch(OptionalLong loggedDigest, boolean isWhole) {
+    BatchComparison ended = comparison;
+    writes.moveTo(ended);
+    comparison = new BatchComparison();
     undigested.clear();
-    return digest;
+    return loggedDigest.orElse(ended.digest()) == ended.digest()
+        || !ended.difference(isWhole).showsOtherValues();
   }
 
   /** About what its copies have added to the heap since the last time. */
@@ -124,7 +133,8 @@ public final class CallsInOrder implements StepExecutor.Scope<ValueSlot> {
 
   @Override
   public void wrote(ValueSlot slot, int fromSavepoint, int toSavepoint) {
-    if (writes.wrote(slot, fromSavepoint, toSavepoint)) {
+    if (!slot.isChanged()) {
+      slot.setChanged(true);
       written.add(slot);
     }
   }

@@ -46,6 +46,11 @@ public final class ReplayCoordinator {
       throw new IllegalStateException("a call after position " + at.position() + " does not fit");
     }
 
+    /** It has gone past a batch that differs from its first run, as that sentence tells. */
+    default void differed(String how) {
+      throw new IllegalStateException("a replay differs " + how);
+    }
+
     /** Every owner has that state, and each batch has given the results that it first did. */
     void ended(CutPoint at);
   }
@@ -136,7 +141,8 @@ public final class ReplayCoordinator {
             start,
             this.batches,
             environment,
-            logged -> kept.contains(logged) || unparsed.hasAnyIn(logged));
+            logged -> kept.contains(logged) || unparsed.hasAnyIn(logged),
+            listener::differed);
     reached = start;
   }
 

@@ -13,10 +13,11 @@ import java.util.stream.Collectors;
  * its digest would show any difference.
  *
  * @param name that of the coordinator, or empty to replay a batch of any
- * @param foreignWorkers those that have another, and so get no lane
+ * @param foreignWorkers those that have another, or an earlier release, and so get no lane
+ * @param acceptedEnd the operator accepts any difference in the batches that end by this position
  */
-public record ReplayEnvironment(String name, List<Integer> foreignWorkers) {
-  public static final ReplayEnvironment ANY = new ReplayEnvironment("", List.of());
+public record ReplayEnvironment(String name, List<Integer> foreignWorkers, long acceptedEnd) {
+  public static final ReplayEnvironment ANY = new ReplayEnvironment("", List.of(), 0);
 
   /** Whether the batch is known to have run in another. */
   boolean differsFrom(Batch batch) {

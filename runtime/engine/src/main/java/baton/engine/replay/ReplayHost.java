@@ -30,7 +30,7 @@ import java.util.function.Supplier;
  * beyond its budget, as in the first run. One thread at a time may use it, and only one thread may
  * ever call {@link #advance}.
  */
-public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
+final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   /** Why {@link #advance} has returned. */
   public sealed interface Step {}
 
@@ -194,7 +194,8 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
 
   @Override
   public void wrote(ReplaySlot slot, int fromSavepoint, int toSavepoint) {
-    if (writes.wrote(slot, fromSavepoint, toSavepoint)) {
+    if (!slot.isChanged()) {
+      slot.setChanged(true);
       written.add(slot);
     }
     if (!originals.containsKey(slot)) {
@@ -301,12 +302,13 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     }
     if (nextCall < calls.size()
         && batchOf(calls.get(nextCall)).firstPosition() != batch.firstPosition()) {
-      outcomes.addWrites(writes.takeDigest());
+      outcomes.takeFrom(writes);
     }
   }
 
   private void forgetRun() {
-    writes.endCall();
+    executor.undo().clear();
+    written.forEach(each -> each.setChanged(false));
     written.clear();
     parking.clear();
     waiting = null;
@@ -340,7 +342,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
 
   private Slice endSlice() {
     if (waiting == null) {
-      outcomes.addWrites(writes.takeDigest());
+      outcomes.takeFrom(writes);
     }
     copies.clear();
     Queue<ReplaySlot> changed = new ArrayDeque<>();

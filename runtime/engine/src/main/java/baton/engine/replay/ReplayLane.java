@@ -26,8 +26,9 @@ import java.util.TreeMap;
  * the lowest batch of the cluster can always run.
  *
  * <p>It does not trust the log's keys, and never fetches. It gives up if a call uses an object in a
- * way that its batch has not claimed, or if its objects do not fit even as stored. No owner then
- * keeps anything of the stretch, which is run again in order.
+ * way that its batch has not claimed, or if its objects do not fit even as stored. It also leaves
+ * to the coordinator a batch that may differ. No owner then keeps anything of the stretch, which is
+ * run again in order.
  */
 final class ReplayLane implements StepExecutor.Scope<Copy> {
   /** A message from or to that worker. */
@@ -152,7 +153,8 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
 
   @Override
   public void wrote(Copy copy, int fromSavepoint, int toSavepoint) {
-    if (writes.wrote(copy, fromSavepoint, toSavepoint)) {
+    if (!copy.isChanged()) {
+      copy.setChanged(true);
       written.add(copy);
     }
   }
@@ -219,7 +221,10 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
       dropDecoded();
     }
     if (!hasGivenUp) {
-      outcomes.addWrites(writes.takeDigest());
+      outcomes.takeFrom(writes);
+      if (outcomes.mayLastBatchDiffer()) {
+        giveUp();
+      }
       dropDecoded();
     }
     pass(step.passes);
@@ -245,7 +250,8 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
     } else {
       executor.undo().revert(0, executor.undo().savepoint());
     }
-    writes.endCall();
+    executor.undo().clear();
+    written.forEach(each -> each.setChanged(false));
     written.clear();
     if (!hasGivenUp && outcomes.add(batch, logged, outcome) instanceof byte[] record) {
       String id = logged.call().requestId();

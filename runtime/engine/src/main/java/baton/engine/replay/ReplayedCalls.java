@@ -6,36 +6,22 @@ import baton.steps.bytes.ByteWriter;
 /**
  * Some calls of the batch that begins at that position, as one host has run them again.
  *
- * @param firstRequestId and {@code firstPosition} are those of the earliest of the calls
+ * @param firstPosition that of the earliest of the calls
  */
-public record ReplayedCalls(
-    long batchPosition, long digest, int callCount, long firstPosition, String firstRequestId) {
+record ReplayedCalls(long batchPosition, long firstPosition, BatchComparison comparison) {
   static ReplayedCalls readFrom(ByteReader in) {
+    long batchPosition = in.readUnsigned();
+    long digest = in.readLong();
+    int callCount = in.readBelow(Integer.MAX_VALUE);
     return new ReplayedCalls(
+        batchPosition,
         in.readUnsigned(),
-        in.readLong(),
-        in.readBelow(Integer.MAX_VALUE),
-        in.readUnsigned(),
-        in.readString());
+        BatchComparison.reported(digest, callCount, in.readString()));
   }
 
   void writeTo(ByteWriter out) {
-    out.writeUnsigned(batchPosition).writeLong(digest).writeUnsigned(callCount);
-    out.writeUnsigned(firstPosition).writeString(firstRequestId);
-  }
-
-  ReplayedCalls plusDigest(long more) {
-    return new ReplayedCalls(
-        batchPosition, digest + more, callCount, firstPosition, firstRequestId);
-  }
-
-  public ReplayedCalls plus(ReplayedCalls other) {
-    ReplayedCalls earlier = firstPosition < other.firstPosition ? this : other;
-    return new ReplayedCalls(
-        batchPosition,
-        digest + other.digest,
-        callCount + other.callCount,
-        earlier.firstPosition,
-        earlier.firstRequestId);
+    out.writeUnsigned(batchPosition).writeLong(comparison.digest());
+    out.writeUnsigned(comparison.callCount()).writeUnsigned(firstPosition);
+    out.writeString(comparison.firstRequestId());
   }
 }

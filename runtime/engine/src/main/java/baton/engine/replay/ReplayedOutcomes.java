@@ -22,17 +22,13 @@ final class ReplayedOutcomes {
   }
 
   /** Returns the encoded {@link RequestRecord}, or null if the call leaves none. */
-  byte[] add(Batch batch, BatchPart.LoggedCall logged, Outcome outcome) {
-    ReplayedCalls own =
-        new ReplayedCalls(
-            batch.firstPosition(),
-            OutcomeDigest.of(logged.position(), outcome),
-            1,
-            logged.position(),
-            logged.call().requestId());
-    boolean isSameBatch =
-        !replayed.isEmpty() && replayed.getLast().batchPosition() == own.batchPosition();
-    replayed.add(isSameBatch ? replayed.removeLast().plus(own) : own);
+  byte[] add(Batch batch, BatchPart.LoggedCall logged, Outcome ofThisRun) {
+    if (replayed.isEmpty() || replayed.getLast().batchPosition() != batch.firstPosition()) {
+      replayed.add(
+          new ReplayedCalls(batch.firstPosition(), logged.position(), new BatchComparison()));
+    }
+    Outcome outcome = logged.asFirstWorded(ofThisRun);
+    replayed.getLast().comparison().addCall(batch, logged, outcome);
 
     SubmissionReply.Status status =
         outcome instanceof Outcome.Committed
@@ -52,11 +48,16 @@ final class ReplayedOutcomes {
         .encode(scratch);
   }
 
-  /** Adds the digest of some writes to the batch of the last call. */
-  void addWrites(long digest) {
-    if (digest != 0) {
-      replayed.add(replayed.removeLast().plusDigest(digest));
+  /** Adds the writes since the last time to the batch of the last call, if there is one. */
+  void takeFrom(ReplayedWrites writes) {
+    if (!replayed.isEmpty()) {
+      writes.moveTo(replayed.getLast().comparison());
     }
+  }
+
+  /** See {@link BatchComparison#mayDiffer}. */
+  boolean mayLastBatchDiffer() {
+    return !replayed.isEmpty() && replayed.getLast().comparison().mayDiffer();
   }
 
   /** The calls since the last time, batch by batch. */

@@ -25,9 +25,10 @@
  * applies, and tries again.
  *
  * <p>A batch's <em>digest</em> covers its replies, and each entity that it changed, with its timers
- * and effects ({@code WriteRanges} and {@code EntityChange}). A replay stops if its digest differs
- * from the first run's. The owners hash the writes of a request that stands, and tell its origin. A
- * host hashes its own, but leaves out large, busy entities that it has no time for ({@code
- * DigestBudget}), and names those in the log.
+ * and effects ({@code EntityChange}). If it is not the first run's, the batch's notes tell in what
+ * it differs ({@code BatchComparison}), and {@code DigestCheck} whether the replay may go on. Only
+ * the coordinator decides that, so a lane gives up at such a batch. The owners hash the writes of a
+ * request that stands, and tell its origin. A host hashes its own, but leaves out large, busy
+ * entities that it has no time for ({@code DigestBudget}), and names those in the log.
  */
 package baton.engine.replay;

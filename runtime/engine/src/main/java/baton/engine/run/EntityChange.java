@@ -7,14 +7,17 @@ import baton.steps.Runner;
 
 /**
  * What some consecutive calls did to one entity, as a term of their batch's digest: the hash of the
- * entity after them, less its hash before. This walks the whole entity, and is for the writes that
- * {@link WriteRanges#changeOf} cannot follow.
+ * entity after them, less its hash before. Owners, hosts and replays all hash in this one way,
+ * since two ways that disagree would stop the cluster.
  *
  * <p>Such terms add up to the same sum however the calls are grouped, and a write that changes
  * nothing adds zero. So the digest depends neither on who cached the entity, nor on where a replay
  * is cut into slices, nor on the journal's entries for temporary objects.
  */
 public final class EntityChange {
+  /** See {@link #mayHaveBeenSummedOtherwise}. */
+  record Hash(WriteDigest kind, long value, boolean holdsListView) {}
+
   private final EntityType type;
   private final String key;
   private final WriteDigest kind;
@@ -26,16 +29,23 @@ public final class EntityChange {
   private byte[] before;
 
   private long digest;
+  private boolean holdsListView;
 
   /** Call it after the first write, and before {@link ValueSlot#keepWrites}. */
   public EntityChange(ValueSlot slot, WriteDigest kind) {
-    slot.rebaseHash(kind);
+    if (!slot.canBeginChange(kind)) {
+      throw new IllegalStateException("the value of " + slot + " before its change is not known");
+    }
     this.slot = slot;
     this.kind = kind;
     type = slot.type;
     key = slot.key;
-    before = slot.hashBase;
-    digest = -slot.hashOffset;
+    if (slot.hash != null && slot.hash.kind() == kind) {
+      digest = -slot.hash.value();
+      holdsListView = slot.hash.holdsListView();
+    } else {
+      before = slot.storedOrNull();
+    }
     slot.change = this;
   }
 
@@ -55,6 +65,14 @@ public final class EntityChange {
     return digest;
   }
 
+  /**
+   * Whether a host of 0.4.0 may have logged another sum. It followed the undo log, where a view of
+   * a list goes stale without an entry.
+   */
+  public boolean mayHaveBeenSummedOtherwise() {
+    return holdsListView;
+  }
+
   /** The hash of a stored entity. That of one which does not exist is zero. */
   public static long hashOf(
       Runner runner, WriteDigest kind, EntityType type, String key, byte[] stored) {
@@ -68,14 +86,18 @@ public final class EntityChange {
 
   void end(Runner runner) {
     digest -= hashOf(runner, kind, type, key, before);
+    holdsListView |= before != null && before != ValueSlot.ABSENT && metListView(runner);
     long after = presentHash(runner);
     digest += after;
-    slot.hashKind = kind;
-    slot.hashBase = null;
-    slot.hashOffset = after;
+    slot.hash = new Hash(kind, after, slot.entity != null && metListView(runner));
+    holdsListView |= slot.hash.holdsListView();
     slot.change = null;
     slot = null;
     before = null;
+  }
+
+  private boolean metListView(Runner runner) {
+    return kind == WriteDigest.OF_TERMS && runner.lastHashMetListView();
   }
 
   private long presentHash(Runner runner) {

@@ -4,7 +4,6 @@ import baton.Entity;
 import baton.abi.Cell;
 import baton.abi.EntityType;
 import baton.engine.batch.Submission;
-import baton.engine.batch.WriteDigest;
 import baton.steps.Facts;
 import baton.steps.Host;
 import baton.steps.Outcome;
@@ -159,15 +158,6 @@ public final class StepExecutor {
       } catch (RuntimeException failure) {
         throw new VisitFailure(slot, failure);
       }
-    }
-  }
-
-  long changeOfContentHash(ValueSlot slot, int[] savepoints, int count) {
-    try {
-      long seed = WriteDigest.seedOf(slot.type, slot.key);
-      return runner.changeOfContentHash(seed, slot.entity, savepoints, count);
-    } catch (RuntimeException failure) {
-      throw new VisitFailure(slot, failure);
     }
   }
 

@@ -41,14 +41,8 @@ public class ValueSlot extends Cell {
   /** The change that has begun and not ended, or null. */
   EntityChange change;
 
-  // Unless the kind is null, the hash of the kept value is that of the base, which is an earlier
-  // stored form or null, plus the offset. The base is hashed only if a change needs that.
-  WriteDigest hashKind;
-  byte[] hashBase;
-  long hashOffset;
-
-  /** See {@link WriteRanges}. */
-  int lastRange = WriteRanges.NONE;
+  /** That of the kept value, or null unless the last change has left it. */
+  EntityChange.Hash hash;
 
   public ValueSlot(EntityType type, String key) {
     super(type, key);
@@ -172,9 +166,6 @@ public class ValueSlot extends Cell {
       stored = entity == null ? ABSENT : runner.encode(entity);
       sizeBytes = stored.length;
       measure(runner);
-      if (hashBase != null) {
-        forgetHash();
-      }
     }
     return stored;
   }
@@ -184,17 +175,10 @@ public class ValueSlot extends Cell {
    * been undone.
    */
   public void keepWrites() {
-    forgetHash();
+    hash = null;
     if (isDecoded) {
       stored = null;
     }
-  }
-
-  /** The same, for writes that {@link WriteRanges#changeOf} has found to add that to the hash. */
-  public void keepFollowedWrites(long hashChange) {
-    rebaseHash(WriteDigest.OF_TERMS);
-    hashOffset += hashChange;
-    stored = null;
   }
 
   public void unload() {
@@ -230,30 +214,14 @@ public class ValueSlot extends Cell {
 
   /** False after writes that were kept outside any change, until the entity is next encoded. */
   public boolean canBeginChange(WriteDigest kind) {
-    return change == null && (stored != null || hashKind == kind);
-  }
-
-  /** Falls back on the stored form, if nothing else says what the hash of that kind is. */
-  void rebaseHash(WriteDigest kind) {
-    if (!canBeginChange(kind)) {
-      throw new IllegalStateException("the value of " + this + " before its change is not known");
-    } else if (hashKind != kind) {
-      hashKind = kind;
-      hashBase = stored;
-      hashOffset = 0;
-    }
-  }
-
-  private void forgetHash() {
-    hashKind = null;
-    hashBase = null;
+    return change == null && (stored != null || (hash != null && hash.kind() == kind));
   }
 
   private void forgetContent() {
     if (change != null) {
       throw new IllegalStateException(this + " loses its value before its change has ended");
     }
-    forgetHash();
+    hash = null;
   }
 
   /** Whether it has writes that its scheduler has yet to pass on. */

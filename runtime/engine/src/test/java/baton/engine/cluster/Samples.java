@@ -45,7 +45,7 @@ public final class Samples {
 
   static LoggedBatch batch(long from, long to) {
     return new LoggedBatch(
-        new Batch(from, 1_000, 1, 2, Limits.DEFAULT, IdRules.NONE, "", false, false),
+        new Batch(from, 1_000, 1, 2, Limits.DEFAULT, IdRules.NONE, "", false, false, false),
         to,
         List.of(BLOB_REF),
         77,

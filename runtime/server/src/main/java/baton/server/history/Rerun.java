@@ -46,8 +46,10 @@ final class Rerun {
     try (Allowance.Share memory = allowance.new Share()) {
       for (Stretch.Checked each : stretch.batches()) {
         rerun.run(DecodedBatch.of(each.logged(), program), observer, memory);
-        long digest = rerun.calls.takeDigest();
-        if (each.digest().orElse(digest) != digest || rerun.unnamed != null) {
+        boolean isWhole =
+            each.logged().batch().firstPosition() >= stretch.start().position()
+                && each.logged().endPosition() <= stretch.endPosition();
+        if (!rerun.calls.endBatch(each.digest(), isWhole) || rerun.unnamed != null) {
           throw difference(each.logged());
         }
       }

@@ -257,6 +257,7 @@ final class JvmPlatform implements Platform {
     boolean needsOperator =
         notice == LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER
             || notice == LifecycleEvent.AWAITING_OPERATOR
+            || notice == LifecycleEvent.REPLAY_DIFFERED
             || notice == LifecycleEvent.IDENTITY_IN_USE;
     Level level = engine.isScratch() ? Level.DEBUG : needsOperator ? Level.WARN : Level.INFO;
     LOG.atLevel(level).log("{}: {}", what, detail);

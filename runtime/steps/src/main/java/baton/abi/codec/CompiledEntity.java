@@ -3,8 +3,8 @@ package baton.abi.codec;
 import baton.Entity;
 import baton.abi.Cell;
 import baton.abi.EntityType;
-import baton.abi.journal.Bookkeeping;
 import baton.abi.journal.Journal;
+import baton.abi.journal.Restorable;
 import baton.abi.journal.Tracked;
 
 /**
@@ -53,7 +53,7 @@ public abstract class CompiledEntity extends Entity implements Tracked, Encodabl
    * bring back objects that the measurement did not include.
    */
   public final void lowerSizeBound(Journal journal, long measuredBytes) {
-    journal.record((Bookkeeping) (_, old, _) -> batonSizeBound = old, 0, batonSizeBound, null);
+    journal.record((Restorable) (_, old, _) -> batonSizeBound = old, 0, batonSizeBound, null);
     batonSizeBound = measuredBytes;
   }
 }

@@ -368,12 +368,19 @@ public final class ValueWriter {
       writeUnknown(value);
     } else if (!codec.hasIdentity) {
       writeWithoutIdentity(codec, value);
-    } else if (isCanonical && value.getClass().isArray() && Array.getLength(value) == 0) {
-      // The JDK gives out the same empty array again and again, and decoding makes another.
+    } else if (isCanonical && isEmptyArray(value)) {
       writeWhole(codec, value);
     } else if (walk.meet(value, holder)) {
       writeOnce(codec, value);
     }
+  }
+
+  /**
+   * Such an array has no identity that lasts: the JDK gives out the same one again and again, and
+   * decoding makes another.
+   */
+  public static boolean isEmptyArray(Object value) {
+    return value.getClass().isArray() && Array.getLength(value) == 0;
   }
 
   private void writeWithoutIdentity(TypeCodec codec, Object value) {

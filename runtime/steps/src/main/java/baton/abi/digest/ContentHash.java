@@ -5,10 +5,12 @@ import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.ObjectVisitor;
 import baton.abi.codec.ValueWriter;
 import baton.abi.journal.ArrayWrites;
+import baton.abi.values.Backed;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.ContentHashes;
 import java.lang.reflect.Array;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Sums all the terms of an entity. What has no term of its own is written in its canonical form,
@@ -24,6 +26,13 @@ public final class ContentHash {
   private final BitSet holders = new BitSet();
 
   private long sum;
+  private boolean hasMetListView;
+
+  private final ObjectVisitor notingViews =
+      (value, _) -> {
+        hasMetListView |= value instanceof Backed && value instanceof List;
+        return true;
+      };
 
   public ContentHash(CodecTable codecs) {
     terms = new Terms(codecs);
@@ -32,9 +41,10 @@ public final class ContentHash {
 
   public long of(long seed, CompiledEntity entity) {
     terms.begin(seed, entity);
-    rest.begin(restBytes.clear(), ObjectVisitor.PLAIN, Long.MAX_VALUE).canonically();
+    rest.begin(restBytes.clear(), notingViews, Long.MAX_VALUE).canonically();
     holders.clear();
     sum = 0;
+    hasMetListView = false;
     // Containers come first, so that any other reference to one is written as a number.
     for (int field = 0; field < terms.fieldCount(); field++) {
       if (Terms.elementsOf(terms.reference(field)) instanceof Object container
@@ -49,6 +59,11 @@ public final class ContentHash {
     rest.end();
     terms.end();
     return hash;
+  }
+
+  /** Whether the last entity holds a view of a list. */
+  public boolean hasMetListView() {
+    return hasMetListView;
   }
 
   private void addField(int field) {

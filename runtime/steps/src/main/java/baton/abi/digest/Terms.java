@@ -8,8 +8,10 @@ import baton.abi.journal.Journal;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.ContentHashes;
 import java.lang.reflect.Array;
+import java.util.HashMap;
+import java.util.Map;
 
-/** The terms of one entity at a time, as both ways of summing them must see them. */
+/** The terms of one entity at a time. */
 final class Terms {
   /** What {@link #hashOf} returns for a value that is not plain, and never for one that is. */
   static final long NOT_PLAIN = 0;
@@ -18,6 +20,8 @@ final class Terms {
   static final long END = 2;
 
   private static final long NULL = 4;
+
+  private static final int LONGEST_SHORT_TEXT = 256;
 
   // The seeds of the common kinds of value. A reference's is the number of its class.
   private static final long STRING = -1;
@@ -45,10 +49,8 @@ final class Terms {
   private long seed;
   private String fieldTypes;
 
-  /** One string is often stored in several places in a row. */
-  private String lastText;
-
-  private long lastTextHash;
+  /** A stored form has a text once, however many places hold it, so it is hashed once too. */
+  private Map<String, Long> longTexts = new HashMap<>();
 
   Terms(CodecTable codecs) {
     this.codecs = codecs;
@@ -68,7 +70,7 @@ final class Terms {
   /** Lets go of the entity. */
   void end() {
     fields.forget();
-    lastText = null;
+    longTexts = longTexts.isEmpty() ? longTexts : new HashMap<>();
   }
 
   int fieldCount() {
@@ -148,14 +150,16 @@ final class Terms {
     return hash;
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private long hashOfText(String text) {
-    if (text != lastText) {
-      lastText = text;
-      lastTextHash = ContentHashes.of(STRING, bytes.clear().writeString(text)) | 1;
-      bytes.releaseIfLarge();
-    }
-    return lastTextHash;
+    return text.length() <= LONGEST_SHORT_TEXT
+        ? hashAfresh(text)
+        : longTexts.computeIfAbsent(text, this::hashAfresh);
+  }
+
+  private long hashAfresh(String text) {
+    long hash = ContentHashes.of(STRING, bytes.clear().writeString(text)) | 1;
+    bytes.releaseIfLarge();
+    return hash;
   }
 
   private long of(int field, int index, long value) {

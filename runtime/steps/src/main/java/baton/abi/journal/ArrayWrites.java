@@ -139,8 +139,7 @@ public final class ArrayWrites {
     journal.record(new Range(array, copy), start, count, null);
   }
 
-  /** Its entry has the first index as its slot, and the length of the copy as its number. */
-  public record Range(Object array, Object copy) implements ObjectPart {
+  private record Range(Object array, Object copy) implements ObjectPart {
     @Override
     public Object batonWhole() {
       return array;

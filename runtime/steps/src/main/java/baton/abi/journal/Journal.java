@@ -62,7 +62,6 @@ public final class Journal implements Undo {
 
   private boolean isFillingCache;
   private boolean recordsEveryAssignment;
-  private boolean hasRevertedEntries;
   private int size;
   private int epochStart;
   private int markAfterLastFill;
@@ -246,20 +245,6 @@ public final class Journal implements Undo {
     return invisible.nextClearBit(fromMark) < size || markAfterLastFill > fromMark;
   }
 
-  /** Whether it holds entries that have been undone. */
-  public boolean hasRevertedEntries() {
-    return hasRevertedEntries;
-  }
-
-  public Object targetAt(int entry) {
-    return targets[entry];
-  }
-
-  /** Negative for a creation or a freeze. */
-  public int slotAt(int entry) {
-    return slots[entry];
-  }
-
   public long numberAt(int entry) {
     return numbers[entry];
   }
@@ -306,14 +291,12 @@ public final class Journal implements Undo {
         ArrayWrites.restore(target, slot, numbers[entry], references[entry]);
       }
     }
-    hasRevertedEntries |= fromMark < toMark;
     beginEpoch();
   }
 
   @Override
   public void clear() {
     forget();
-    hasRevertedEntries = false;
     markAfterLastFill = 0;
     clearCount++;
     invisible.clear();

@@ -37,10 +37,15 @@ final class DateFailures {
     boolean isOfTheJdk =
         thrown.getClass() == DateTimeException.class
             || thrown.getClass() == DateTimeParseException.class;
-    if (!isOfTheJdk || thrown.getMessage() == null) {
+    if (!isOfTheJdk) {
+      // The JDK wraps whatever a query throws.
+      return thrown instanceof ClassCastException && causesLeft < MOST_CAUSES
+          ? JvmExceptions.normalised(thrown)
+          : thrown;
+    } else if (thrown.getMessage() == null) {
       return thrown;
     }
-    String message = steady(thrown.getMessage());
+    String message = steady(JvmExceptions.withoutAddresses(thrown.getMessage()));
     if (message.equals(thrown.getMessage())) {
       return thrown; // The JDK's messages repeat whatever is unsteady in their causes'.
     }
@@ -56,7 +61,7 @@ final class DateFailures {
     return JvmExceptions.inPlaceOf(thrown, replacement);
   }
 
-  private static String steady(String message) {
+  static String steady(String message) {
     String sorted = FIELDS.matcher(message).replaceAll(DateFailures::sorted);
     return CONFLICT
         .matcher(sorted)

@@ -1,7 +1,12 @@
 package baton.abi.run;
 
 import baton.Abort;
+import baton.Unsupported;
+import baton.steps.calls.StaleCall;
+import baton.steps.release.CompilerRelease;
 import java.util.IllegalFormatConversionException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,17 +27,63 @@ public final class JvmExceptions {
   private static final Pattern FAILED_CAST =
       Pattern.compile("(class \\S+ cannot be cast to class \\S+) \\(.*' @.*");
 
-  /** The class of one of the JDK's lambdas has its address in its name. */
-  private static final Pattern LAMBDA_ADDRESS = Pattern.compile("(\\$\\$Lambda)/0x\\p{XDigit}+");
+  /** The JVM names a class loader, and the class of one of the JDK's lambdas, with its address. */
+  private static final Pattern ADDRESS =
+      Pattern.compile(
+          "(?<=\\$\\$Lambda)/0x\\p{XDigit}++|(?<=loader '[a-z-]{1,40}') @\\p{XDigit}++");
+
+  /** Each text is printed once, since a client may cause it at every request. */
+  private static final Set<String> PRINTED = ConcurrentHashMap.newKeySet();
+
+  private static final int MOST_PRINTED = 1_000;
 
   private JvmExceptions() {}
 
   /** Returns what a handler is to see. A fault in generated code gets past every handler. */
   public static Throwable caught(Throwable thrown) {
     if (isBadCode(thrown)) {
-      throw Execution.current().meter.unsupported("Baton failed to run this code: " + thrown);
+      Execution execution = Execution.current();
+      throw execution.meter.unsupported(reasonFor(thrown, execution));
     }
     return normalised(thrown);
+  }
+
+  /**
+   * The message of the abort for a {@link LinkageError}. The JVM's own words go to the worker's
+   * log, since they depend on the process and on what it has linked before.
+   */
+  static String reasonFor(Throwable badCode, Execution execution) {
+    String reason = "Baton failed to run this code: ";
+    if (!rewordsOutcomes(execution)) {
+      return reason + badCode;
+    } else if (PRINTED.size() < MOST_PRINTED && PRINTED.add(badCode.toString())) {
+      System.getLogger(JvmExceptions.class.getName())
+          .log(System.Logger.Level.WARNING, reason + badCode);
+    }
+    return reason + badCode.getClass().getName() + ". The worker's log has the details";
+  }
+
+  /**
+   * The exception as a reply shows it. Every abort passes through here, wherever it was thrown, so
+   * no path can keep the JVM's words. Baton's own aborts may quote other exceptions.
+   */
+  static Throwable inReply(Throwable thrown, Execution execution) {
+    if (!rewordsOutcomes(execution)) {
+      return thrown;
+    } else if (isBadCode(thrown)) {
+      return inPlaceOf(thrown, new Unsupported(reasonFor(thrown, execution)));
+    } else if (thrown instanceof Unsupported || thrown instanceof StaleCall) {
+      String steady = DateFailures.steady(withoutAddresses(String.valueOf(thrown.getMessage())));
+      return steady.equals(thrown.getMessage())
+          ? thrown
+          : inPlaceOf(thrown, new Unsupported(steady));
+    }
+    return normalised(thrown);
+  }
+
+  /** The replies of earlier jars must replay as they were. */
+  private static boolean rewordsOutcomes(Execution execution) {
+    return execution.program.compiler().isAtLeast(CompilerRelease.V0_4_1);
   }
 
   /**
@@ -70,8 +121,13 @@ public final class JvmExceptions {
   }
 
   private static Throwable withoutAddresses(Throwable thrown, Function<String, Throwable> remake) {
-    Matcher address = LAMBDA_ADDRESS.matcher(String.valueOf(thrown.getMessage()));
-    return address.find() ? inPlaceOf(thrown, remake.apply(address.replaceAll("$1"))) : thrown;
+    String message = String.valueOf(thrown.getMessage());
+    String steady = withoutAddresses(message);
+    return steady.equals(message) ? thrown : inPlaceOf(thrown, remake.apply(steady));
+  }
+
+  static String withoutAddresses(String text) {
+    return ADDRESS.matcher(text).replaceAll("");
   }
 
   private static String steadyPart(Pattern wording, Throwable thrown) {

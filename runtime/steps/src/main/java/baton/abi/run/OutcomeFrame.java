@@ -43,7 +43,9 @@ final class OutcomeFrame extends Frame {
     }
   }
 
-  static Outcome aborted(Execution execution, Throwable thrown) {
+  /** The one place where an exception becomes a reply. */
+  static Outcome aborted(Execution execution, Throwable cause) {
+    Throwable thrown = JvmExceptions.inReply(cause, execution);
     int maxBytes = execution.meter.limits().valueBytes();
     byte[] json;
     try {

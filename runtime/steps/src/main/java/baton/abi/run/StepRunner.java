@@ -7,7 +7,6 @@ import baton.abi.EntityType;
 import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.KindCensus;
 import baton.abi.codec.Unencodable;
-import baton.abi.digest.ChangeHash;
 import baton.abi.digest.ContentHash;
 import baton.abi.meter.HeapWatch;
 import baton.abi.meter.Meter;
@@ -55,9 +54,8 @@ final class StepRunner implements Runner {
 
   private long receivedBytes;
 
-  // Null until they are needed.
+  /** Null until it is needed. */
   private ContentHash contentHash;
-  private ChangeHash changeHash;
 
   StepRunner(CompiledProgram program, Host host) {
     execution = new Execution(program, host);
@@ -247,7 +245,7 @@ final class StepRunner implements Runner {
     if (execution.suspended && !(thrown instanceof Abort || thrown instanceof OutOfMemoryError)) {
       execution.hostFailure = thrown;
     } else if (JvmExceptions.isBadCode(thrown)) {
-      execution.meter.unsupported("Baton failed to run this code: " + thrown);
+      execution.meter.unsupported(JvmExceptions.reasonFor(thrown, execution));
     }
   }
 
@@ -374,11 +372,8 @@ final class StepRunner implements Runner {
   }
 
   @Override
-  public long changeOfContentHash(long seed, Entity entity, int[] savepoints, int count) {
-    if (changeHash == null) {
-      changeHash = new ChangeHash(execution.program.codecs(), execution.journal);
-    }
-    return changeHash.of(seed, (CompiledEntity) entity, savepoints, count);
+  public boolean lastHashMetListView() {
+    return contentHash.hasMetListView();
   }
 
   private byte[] encodeAfresh(Entity entity) {

@@ -5,9 +5,9 @@ import baton.abi.codec.Sizes;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.digest.Container;
-import baton.abi.journal.Bookkeeping;
 import baton.abi.journal.Journal;
 import baton.abi.journal.MarkWord;
+import baton.abi.journal.Restorable;
 import baton.abi.util.HashTable.Link;
 import baton.abi.values.Barriers;
 import baton.abi.values.Context;
@@ -216,7 +216,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Container, Clonea
    * Undoes a rehash. A loop over a getter makes and rehashes a copy in each turn, so the journal
    * must not keep the map alive.
    */
-  private record Rehashed(WeakReference<HashMap<?, ?>> target) implements Bookkeeping {
+  private record Rehashed(WeakReference<HashMap<?, ?>> target) implements Restorable {
     @Override
     public void batonRestore(int slot, long oldBuild, Object reference) {
       if (target.get() instanceof HashMap<?, ?> map) {

@@ -1,6 +1,5 @@
 package baton.abi.util;
 
-import baton.abi.digest.ElementWrites;
 import baton.abi.journal.Journal;
 import baton.abi.journal.MarkWord;
 import baton.abi.journal.ObjectPart;
@@ -15,7 +14,7 @@ import java.util.function.Predicate;
  * the table's size or history. Only the first of them is in a bucket, so adding, removing and
  * decoding take no longer when many keys collide.
  */
-final class HashTable<K, V> implements ObjectPart, ElementWrites {
+final class HashTable<K, V> implements ObjectPart {
   /**
    * Random, so that no client can choose keys that fall in one bucket. Iteration does not follow
    * the buckets, so this never shows.
@@ -38,12 +37,6 @@ final class HashTable<K, V> implements ObjectPart, ElementWrites {
     Link<K, V> before = this;
     Link<K, V> after = this;
   }
-
-  /** A link that is put between two others. */
-  private record Linking<K, V>(Link<K, V> link, Link<K, V> before, Link<K, V> after) {}
-
-  /** A link that is taken out, and the one after it. */
-  private record Unlinking<K, V>(Place<K, V> place, Link<K, V> after) {}
 
   /** {@code earlierWithHash} is null for the first link with its hash. */
   private record Place<K, V>(
@@ -112,8 +105,7 @@ final class HashTable<K, V> implements ObjectPart, ElementWrites {
   void add(Link<K, V> link, boolean first) {
     Journal journal = Barriers.journal();
     if (needsEntry(journal)) {
-      Link<K, V> before = first ? ends : ends.before;
-      journal.record(this, LINK, changes, new Linking<>(link, before, before.after));
+      journal.record(this, LINK, changes, link);
     }
     if (first) {
       link(link, ends, null);
@@ -134,7 +126,7 @@ final class HashTable<K, V> implements ObjectPart, ElementWrites {
   void remove(Link<K, V> link) {
     Journal journal = Barriers.journal();
     if (needsEntry(journal)) {
-      journal.record(this, UNLINK, changes, new Unlinking<>(placeOf(link), link.after));
+      journal.record(this, UNLINK, changes, placeOf(link));
     }
     if (MarkWord.isInState(owner.batonMark())) {
       journal.removals().add(link);
@@ -220,29 +212,15 @@ final class HashTable<K, V> implements ObjectPart, ElementWrites {
   public void batonRestore(int operation, long oldChanges, Object reference) {
     changes = (int) oldChanges;
     if (operation == LINK) {
-      unlink(((Linking<K, V>) reference).link);
+      unlink((Link<K, V>) reference);
     } else if (operation == UNLINK) {
-      putBack(((Unlinking<K, V>) reference).place);
+      putBack((Place<K, V>) reference);
     } else {
       reset();
       for (Place<K, V> place : (Place<K, V>[]) reference) {
         putBack(place);
       }
     }
-  }
-
-  @Override
-  public boolean batonDescribe(int operation, long oldChanges, Object change, Listener listener) {
-    if (change instanceof Linking<?, ?>(var link, var before, var after)) {
-      listener.linked(unlessEnd(before), link, unlessEnd(after), true);
-    } else if (change instanceof Unlinking<?, ?>(var place, var after)) {
-      listener.linked(unlessEnd(place.before), place.link, unlessEnd(after), false);
-    }
-    return operation != WHOLE;
-  }
-
-  private Link<?, ?> unlessEnd(Link<?, ?> link) {
-    return link == ends ? null : link;
   }
 
   private void putBack(Place<K, V> place) {

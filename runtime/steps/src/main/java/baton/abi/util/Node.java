@@ -4,7 +4,6 @@ import baton.abi.codec.Encodable;
 import baton.abi.codec.MapEntry;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
-import baton.abi.digest.ElementWrites;
 import baton.abi.journal.Journal;
 import baton.abi.journal.MarkWord;
 import baton.abi.journal.ObjectPart;
@@ -18,7 +17,7 @@ import java.util.Map;
  * of its map cannot be stored apart from it.
  */
 public class Node<K, V> extends MapEntry
-    implements Map.Entry<K, V>, Tracked, ObjectPart, ElementWrites, Encodable {
+    implements Map.Entry<K, V>, Tracked, ObjectPart, Encodable {
   K key;
   V value;
 
@@ -96,12 +95,6 @@ public class Node<K, V> extends MapEntry
   @SuppressWarnings("unchecked")
   public void batonRestore(int slot, long unused, Object old) {
     value = (V) old;
-  }
-
-  @Override
-  public final boolean batonDescribe(int slot, long unused, Object old, Listener listener) {
-    listener.replaced(this, old);
-    return true;
   }
 
   @Override

@@ -5,7 +5,6 @@ import baton.abi.codec.Sizes;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.digest.Container;
-import baton.abi.digest.ElementWrites;
 import baton.abi.journal.AddedValues;
 import baton.abi.journal.Journal;
 import baton.abi.journal.MarkWord;
@@ -26,7 +25,7 @@ import java.util.Spliterator;
  * <p>Each change records its inverse, along with the count of changes, so that an iterator parked
  * by an earlier transaction survives a rewind.
  */
-public class Sequence<E> extends TrackedList<E> implements Container, ElementWrites {
+public class Sequence<E> extends TrackedList<E> implements Container {
   private static final Object[] NO_SLOTS = {};
 
   /** Copying these is quicker than storing each null, which passes a barrier of the collector. */
@@ -39,10 +38,6 @@ public class Sequence<E> extends TrackedList<E> implements Container, ElementWri
   private static final int DELETE = PUT + 2;
   private static final int SPLICE = PUT + 3;
   private static final int WHOLE = PUT + 4;
-
-  // These two move no other element.
-  private static final int APPEND = PUT + 5;
-  private static final int DELETE_LAST = PUT + 6;
 
   private record Splice(Object[] removed, int addedCount) {}
 
@@ -133,7 +128,7 @@ public class Sequence<E> extends TrackedList<E> implements Container, ElementWri
     requireWithin(index, index);
     Journal journal = Barriers.journal();
     if (needsEntry(journal, 1)) {
-      record(journal, index == count ? APPEND : INSERT, index, noteOfInsertion(index, element));
+      record(journal, INSERT, index, null);
     }
     if (movesGap) {
       open(index, 1);
@@ -160,7 +155,7 @@ public class Sequence<E> extends TrackedList<E> implements Container, ElementWri
     requireWithin(index, index + 1);
     Journal journal = Barriers.journal();
     if (needsEntry(journal, 1)) {
-      record(journal, index == count - 1 ? DELETE_LAST : DELETE, index, noteOfDeletion(index));
+      record(journal, DELETE, index, at(index));
     }
     removing(journal, index, index + 1);
     if (movesGap) {
@@ -200,20 +195,6 @@ public class Sequence<E> extends TrackedList<E> implements Container, ElementWri
     if (from < 0 || to > count) {
       throw new ConcurrentModificationException();
     }
-  }
-
-  /** What the journal keeps beside the index. */
-  Object noteOfInsertion(int index, E element) {
-    return null;
-  }
-
-  Object noteOfDeletion(int index) {
-    return at(index);
-  }
-
-  /** The element that such a note was made of. */
-  Object deletedIn(Object note) {
-    return note;
   }
 
   void noteAdded(AddedValues additions, Object element) {
@@ -257,8 +238,8 @@ public class Sequence<E> extends TrackedList<E> implements Container, ElementWri
     changes = (int) (number >> Integer.SIZE);
     switch (operation) {
       case PUT -> slots[slotOf(index)] = reference;
-      case INSERT, APPEND -> close(index, 1);
-      case DELETE, DELETE_LAST -> replace(index, 0, new Object[] {deletedIn(reference)});
+      case INSERT -> close(index, 1);
+      case DELETE -> replace(index, 0, new Object[] {reference});
       case SPLICE -> replace(index, ((Splice) reference).addedCount, ((Splice) reference).removed);
       case WHOLE -> initialise((Object[]) reference);
       default -> super.batonRestore(operation, number, reference);
@@ -281,17 +262,6 @@ public class Sequence<E> extends TrackedList<E> implements Container, ElementWri
     for (int i = 0; i < count; i++) {
       contents.element(i, slots[slotOf(i)]);
     }
-  }
-
-  @Override
-  public boolean batonDescribe(int operation, long number, Object old, Listener listener) {
-    if (operation != PUT && operation != APPEND && operation != DELETE_LAST) {
-      return false;
-    }
-    int index = (int) number;
-    listener.element(
-        index, operation == APPEND ? NONE : old, index < count ? slots[slotOf(index)] : NONE);
-    return true;
   }
 
   private void replace(int index, int removedCount, Object[] elements) {

@@ -9,7 +9,24 @@ public final class Errors {
   /** The space tells such a trace from one of 0.2, which counted in the log's digests. */
   private static final String TRACE_END = "] }";
 
+  private static final String TYPE_START = "{\"type\":\"";
+
   private Errors() {}
+
+  /** The length of that JSON up to the end of its type. A class's name has no quote in it. */
+  public static int typeLength(byte[] json) {
+    int end = Math.min(TYPE_START.length(), json.length);
+    while (end < json.length && json[end] != '"') {
+      end++;
+    }
+    return end;
+  }
+
+  /** Whether it is an exception of the JDK's, or an abort of Baton's that may quote one. */
+  public static boolean mayBeWordedByTheJdk(byte[] json) {
+    String start = new String(json, 0, typeLength(json), UTF_8);
+    return start.startsWith(TYPE_START + "java.") || start.equals(TYPE_START + "baton.Unsupported");
+  }
 
   /**
    * Adds a "trace" to the JSON of an abort.

@@ -5,6 +5,7 @@ import baton.Entity;
 import baton.abi.JdkNames;
 import baton.description.DescriptionWriter;
 import baton.steps.release.CompilerRelease;
+import java.nio.charset.StandardCharsets;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +31,8 @@ import java.util.regex.Pattern;
 public final class ResultDetails {
   /** No result has this in it, since a {@link JsonWriter} writes no space between tokens. */
   private static final String START = ", \"details\":{";
+
+  private static final byte[] START_BYTES = START.getBytes(StandardCharsets.US_ASCII);
 
   /** Likewise, no result or other detail has this in it. */
   private static final String DESCRIPTION = "\"description\": ";
@@ -99,6 +102,20 @@ public final class ResultDetails {
   public static String resultIn(String body) {
     int end = body.lastIndexOf(START);
     return end < 0 ? body : body.substring(0, end);
+  }
+
+  /** The length of the result within that body. */
+  public static int resultLength(byte[] body) {
+    if (body.length > 0 && body[body.length - 1] == '}') {
+      for (int start = body.length - START_BYTES.length; start >= 0; start--) {
+        if (body[start + 1] == ' '
+            && Arrays.equals(
+                body, start, start + START_BYTES.length, START_BYTES, 0, START_BYTES.length)) {
+          return start;
+        }
+      }
+    }
+    return body.length;
   }
 
   /** The body without its description, which changes with the classes of the result's parts. */

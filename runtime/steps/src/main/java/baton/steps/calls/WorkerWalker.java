@@ -3,12 +3,14 @@ package baton.steps.calls;
 import baton.abi.FromJson;
 import baton.abi.JdkNames;
 import baton.abi.codec.ValueRecord;
+import baton.abi.codec.ValueWriter;
 import baton.abi.journal.MarkWord;
 import baton.abi.util.Identity;
 import baton.abi.util.LinkedHashMap;
 import baton.abi.util.OwnKeys;
 import baton.description.ConstantNames;
 import baton.description.ValueWalker;
+import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Field;
 import java.util.Comparator;
 import java.util.Map;
@@ -26,6 +28,11 @@ final class WorkerWalker extends ValueWalker {
     }
 
     @Override
+    protected Object identityOf(Object value) {
+      return ValueWriter.isEmptyArray(value) ? null : super.identityOf(value);
+    }
+
+    @Override
     protected boolean isPartOfValue(Field field) {
       return super.isPartOfValue(field) || isAssignedCache(field);
     }
@@ -39,10 +46,14 @@ final class WorkerWalker extends ValueWalker {
     this.shapes = shapes;
   }
 
-  /** An object and its copies have one frozen mark. */
+  /**
+   * It goes by the canonical form, which is the same whether or not an entity has been decoded. An
+   * object and its copies have one frozen mark.
+   */
   @Override
   protected Object identityOf(Object value) {
-    if (value instanceof ValueRecord) {
+    if (value instanceof ValueRecord
+        || (ValueWriter.isEmptyArray(value) && shapes.compiler.isAtLeast(CompilerRelease.V0_4_1))) {
       return null;
     }
     long mark = MarkWord.of(value);

@@ -14,7 +14,6 @@ import baton.engine.run.EntityChange;
 import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
-import baton.engine.run.WriteRanges;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.Outcome;
@@ -35,17 +34,12 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * What the undo log says that a call has added to an entity's hash must be the difference of two
- * whole walks. And two entities must have one hash exactly if they have one canonical form.
+ * What a change of a live entity adds to its hash must be the difference of the hashes of its two
+ * stored forms. And two entities must have one hash exactly if they have one canonical form.
  */
 class ContentHashTest {
-  /** The edits below this number change only plain values, where those have terms. */
-  private static final int FOLLOWED_EDITS = 24;
-
   private static final int ALL_EDITS = 42;
 
   private static final Program BAGS =
@@ -172,9 +166,8 @@ class ContentHashTest {
               }
               """));
 
-  @ParameterizedTest
-  @ValueSource(ints = {FOLLOWED_EDITS, ALL_EDITS})
-  void theUndoLogAndAWalkAgreeAfterRandomEdits(int editKinds) {
+  @Test
+  void liveAndDecodedEntitiesAgreeAfterRandomEdits() {
     for (int seed = 0; seed < 40; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       Checker checker = new Checker(BAGS);
@@ -182,15 +175,11 @@ class ContentHashTest {
       for (int call = 0; call < 150; call++) {
         List<Integer> edits = new ArrayList<>();
         for (int left = random.nextInt(1, call % 10 == 0 ? 40 : 4); left > 0; left--) {
-          int kind = random.nextInt(random.nextInt(4) == 0 ? editKinds : FOLLOWED_EDITS);
+          int kind = random.nextInt(ALL_EDITS);
           edits.addAll(List.of(kind, random.nextInt(16), random.nextInt(16)));
         }
         assertThat(checker.run(BAGS.catalogue().encode("Bag", "k", "edit", "[" + edits + "]")))
             .isInstanceOf(Outcome.Committed.class);
-      }
-      assertThat(checker.followedCount).isPositive();
-      if (editKinds == FOLLOWED_EDITS) {
-        assertThat(checker.walkedCount).as("only the creation takes a walk").isEqualTo(1);
       }
     }
   }
@@ -209,6 +198,29 @@ class ContentHashTest {
     checker.run(BAGS.catalogue().encode("Bag", "k", "edit", "[" + edits + "]"));
 
     assertThat(checker.lastHash).isEqualTo(2078549806899529388L);
+  }
+
+  /** Hashing it for each entry would read 200 GB. */
+  @Test
+  void aTextThatManyEntriesShareIsHashedOnce() {
+    Program letters =
+        Testkit.compile(
+            ApplicationReader.fromSources(
+                """
+                import baton.*;
+                import java.util.*;
+                public class Letters extends Entity {
+                  final Map<String, String> unsent = new HashMap<>();
+                  Letters(String key) {
+                    super(key);
+                    String letter = "x".repeat(2_000_000);
+                    for (int i = 0; i < 100_000; i++) unsent.put("p" + i, letter);
+                  }
+                  @Workflow public static void open() { new Letters("k"); }
+                }
+                """));
+    byte[] call = letters.catalogue().encode("Letters", null, "open", "[]");
+    assertThat(new Checker(letters).run(call)).isInstanceOf(Outcome.Committed.class);
   }
 
   @Tag("campaign")
@@ -250,20 +262,16 @@ class ContentHashTest {
 
     private final StepExecutor executor;
     private final Runner judge;
-    private final WriteRanges ranges;
     private final SlotTable<ValueSlot> slots = new SlotTable<>();
     private final List<ValueSlot> written = new ArrayList<>();
     private final Map<List<Object>, Long> hashesOfForms = new HashMap<>();
     private final Map<Long, List<Object>> formsOfHashes = new HashMap<>();
     private long position;
-    int followedCount;
-    int walkedCount;
     long lastHash;
 
     Checker(Program program) {
       executor = new StepExecutor(program, 0);
       judge = program.newRunner(null);
-      ranges = new WriteRanges(executor);
     }
 
     @Override
@@ -273,7 +281,7 @@ class ContentHashTest {
 
     @Override
     public void wrote(ValueSlot slot, int fromSavepoint, int toSavepoint) {
-      if (ranges.add(slot, fromSavepoint, toSavepoint)) {
+      if (!written.contains(slot)) {
         written.add(slot);
       }
     }
@@ -288,14 +296,12 @@ class ContentHashTest {
         executor.undo().revert(0, executor.undo().savepoint());
       }
       executor.undo().clear();
-      ranges.clear();
       written.clear();
       return outcome;
     }
 
     private void keep(ValueSlot slot) {
       long before = EntityChange.hashOf(judge, KIND, slot.type, slot.key, slot.storedOrNull());
-      long followed = ranges.changeOf(slot, KIND);
       EntityChange change = new EntityChange(slot, KIND);
       slot.keepWrites();
       executor.endChange(slot);
@@ -303,12 +309,6 @@ class ContentHashTest {
       lastHash = EntityChange.hashOf(judge, KIND, slot.type, slot.key, stored);
 
       assertThat(change.digest()).as("%s at %d", slot, position).isEqualTo(lastHash - before);
-      if (followed == Runner.UNKNOWN_CHANGE) {
-        walkedCount++;
-      } else {
-        followedCount++;
-        assertThat(followed).as("%s at %d", slot, position).isEqualTo(lastHash - before);
-      }
       if (stored != ValueSlot.ABSENT) {
         byte[] bytes = judge.canonicalForm(slot.type, slot.key, stored).toArray();
         List<Object> form = List.of(slot.name(), ByteBuffer.wrap(bytes));

@@ -83,7 +83,8 @@ class UnparsedAnswersTest {
       part.addKey(0, TYPE.number(), "s");
     }
     Batch batch =
-        new Batch(position, 0, 11, 13, Limits.DEFAULT, IdRules.NONE, environment, false, false);
+        new Batch(
+            position, 0, 11, 13, Limits.DEFAULT, IdRules.NONE, environment, false, false, false);
     List<Payload> parts = List.of(new Payload.InlinePayload(part.takePart()));
     List<LoggedBatch> log = List.of(new LoggedBatch(batch, position + 1, parts, LOGGED_DIGEST, 0));
     SimulatedReplay replay =

@@ -183,26 +183,12 @@ class WriteDigestTest {
     assertThat(replayedDigests(USUAL)).containsOnly(loggedDigest());
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"field", "list", "array", "map"})
-  void plainValuesInALargeBusyEntityAreDigestedByTheirTerms(String method) {
-    open(kind);
-    run(1, "Booking", "grow");
-    run(30, "Booking", method);
-
-    assertThat(replayedDigests(USUAL)).containsOnly(loggedDigest());
-    if (kind == WriteDigest.OF_TERMS) {
-      assertThat(cluster.total("undigested_writes")).isZero();
-      assertThat(replayedDigests(DEVIANT)).doesNotContain(loggedDigest());
-    }
-  }
-
   /**
    * In docs/known-issues.md. Only another JDK is known to cause a difference, and that does not
    * replay.
    */
   @Test
-  void knownIssueOtherWritesToALargeBusyEntityAreOnlyCounted() {
+  void knownIssueWritesToALargeBusyEntityAreOnlyCounted() {
     open(kind);
     run(1, "Booking", "grow");
     run(30, "Booking", "shift");
@@ -225,7 +211,9 @@ class WriteDigestTest {
     log.clear();
     program = next;
     cluster = simulator(next, stored, Tuning.DEFAULT, new SchedulerSimulator.Options());
-    cluster.serve(new Batch(position, 0, 11, 13, Limits.DEFAULT).in("", digest));
+    cluster.serve(
+        new Batch(position, 0, 11, 13, Limits.DEFAULT)
+            .in("", digest, digest == WriteDigest.OF_FORMS));
   }
 
   private void run(int callCount, String type, String method) {

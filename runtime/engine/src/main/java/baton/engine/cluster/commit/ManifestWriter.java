@@ -129,11 +129,13 @@ public final class ManifestWriter {
       throw new IllegalStateException("the replay has ended twice");
     }
     int version = context.channel().roster().version();
-    WriteDigest kind =
-        version >= ClusterVersion.V0_4_0 ? WriteDigest.OF_TERMS : WriteDigest.OF_FORMS;
     boolean digestsWrites =
         version >= ClusterVersion.V0_3_1 && compiler.isAtLeast(CompilerRelease.V0_3_1);
-    first = first.in(environment, digestsWrites ? kind : WriteDigest.NONE);
+    first =
+        first.in(
+            environment,
+            digestsWrites ? WriteDigest.OF_FORMS : WriteDigest.NONE,
+            version >= ClusterVersion.V0_4_1);
     queue = new CommitQueue(first, digest);
   }
 

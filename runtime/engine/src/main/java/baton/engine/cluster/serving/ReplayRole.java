@@ -1,6 +1,8 @@
 package baton.engine.cluster.serving;
 
 import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.CutPoint;
@@ -20,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Connects this worker's part in the replay to its network, its log and its thread for replays. One
@@ -101,12 +104,25 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
                   context.settings().process().replayOnAnyJdk()
                       ? ""
                       : context.ports().platform().environment(),
-                  some.foreignWorkers()),
+                  withEarlierReleases(some.foreignWorkers()),
+                  context.settings().process().acceptReplayBefore()),
               this,
               this);
       batches.clear();
       coordinator.start(offers);
     }
+  }
+
+  /** Their lanes would not know which batches to leave to the coordinator. */
+  private List<Integer> withEarlierReleases(List<Integer> foreignWorkers) {
+    Roster roster = context.channel().roster();
+    return IntStream.range(0, roster.size())
+        .filter(
+            worker ->
+                foreignWorkers.contains(worker)
+                    || roster.member(worker).newestVersion() < ClusterVersion.V0_4_1)
+        .boxed()
+        .toList();
   }
 
   void receiveAsMember(int from, byte[] message) {
@@ -136,6 +152,11 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
   @Override
   public void paused(CutPoint at) {
     packets.sendToLeader(SchedulerControl.Replayed.of(at, /* hasEnded= */ false));
+  }
+
+  @Override
+  public void differed(String how) {
+    context.telemetry().notice(LifecycleEvent.REPLAY_DIFFERED, how);
   }
 
   boolean isOutgrown() {

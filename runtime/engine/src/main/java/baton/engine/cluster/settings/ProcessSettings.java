@@ -25,6 +25,11 @@ public record ProcessSettings(
                 + "they wrote. A stored value may then change.")
         boolean replayOnAnyJdk,
     @Help(
+            "Goes on with a replay that differs before this position, which the message gives. "
+                + "Every request is kept, but a reply or a stored value may change.")
+        @Range(min = 0, max = 1L << 62)
+        long acceptReplayBefore,
+    @Help(
             "The longest that a quiet worker rehearses, after a start or a deploy, so that its code "
                 + "is compiled before the load comes. Zero turns rehearsals off.")
         @Range(min = 0, max = 3_600)
@@ -35,6 +40,7 @@ public record ProcessSettings(
           /* frameMicros= */ 250,
           /* delayMillis= */ 250,
           /* replayOnAnyJdk= */ false,
+          /* acceptReplayBefore= */ 0,
           /* rehearsalSeconds= */ 75);
 
   public ProcessSettings {
@@ -44,6 +50,7 @@ public record ProcessSettings(
         frameMicros,
         delayMillis,
         replayOnAnyJdk,
+        acceptReplayBefore,
         rehearsalSeconds);
   }
 }

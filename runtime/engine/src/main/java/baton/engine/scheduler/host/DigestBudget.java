@@ -3,10 +3,9 @@ package baton.engine.scheduler.host;
 import baton.engine.scheduler.common.SchedulerTuning;
 
 /**
- * A heuristic: which residents go into a batch's digest, of those whose writes the undo log cannot
- * tell of. Their hash takes a walk of the whole entity, though a call may change one number in
- * megabytes. So a token bucket keeps the hashing of larger entities to a small share of the host's
- * time.
+ * A heuristic: which residents go into a batch's digest. Their hash takes a walk of the whole
+ * entity, though a call may change one number in megabytes. So a token bucket keeps the hashing of
+ * larger entities to a small share of the host's time.
  *
  * <p>The log names each entity that is left out. Such a batch is replayed only in the environment
  * that ran it, where its writes need no check.

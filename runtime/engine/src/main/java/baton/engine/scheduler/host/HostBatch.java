@@ -73,7 +73,7 @@ public final class HostBatch {
   private HostBatch(int size, Parcel member, boolean isReserving, boolean isCohort) {
     this.size = size;
     finished = new ArrayList<>(size);
-    writes = new HostedWrites(size);
+    writes = new HostedWrites();
     this.member = member;
     isAlone = member != null;
     this.isReserving = isReserving;

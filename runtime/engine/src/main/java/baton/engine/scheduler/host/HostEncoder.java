@@ -49,7 +49,7 @@ public final class HostEncoder {
 
   private BatchReport encode(HostBatch batch) {
     long firstPosition = batch.batch.firstPosition();
-    BatchInput input = new BatchInput(firstPosition, types, inputBuffer);
+    BatchInput input = new BatchInput(batch.batch, types, inputBuffer);
     for (int i = 0; i < batch.keys.size(); i++) {
       HostedSlot resident = batch.keys.get(i);
       input.addKey(resident.type, resident.key, batch.writtenKeys.get(i));

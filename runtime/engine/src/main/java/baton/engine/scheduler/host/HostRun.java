@@ -10,7 +10,6 @@ import baton.engine.run.Growth;
 import baton.engine.run.ImposedAborts;
 import baton.engine.run.RunAhead;
 import baton.engine.run.StepExecutor;
-import baton.engine.run.WriteRanges;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.RequestRules;
 import baton.engine.scheduler.common.SchedulerCounter;
@@ -22,7 +21,6 @@ import baton.engine.scheduler.wire.Need;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.Outcome;
-import baton.steps.Runner;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +62,6 @@ final class HostRun {
   private final RunAhead<HostedSlot> placeholders;
   private final Contention contention;
   private final DigestBudget digestBudget;
-  private final WriteRanges ranges;
   private final Scope scope = new Scope();
   private final ByteWriter scratch = new ByteWriter();
 
@@ -121,7 +118,6 @@ final class HostRun {
     limits = isSlow ? context.first().limits() : context.budget();
     isUnderBudget = !limits.equals(context.first().limits());
     contention = new Contention(context.program());
-    ranges = new WriteRanges(executor);
     digestBudget = new DigestBudget(context.tuning());
     roomBytes = context.budgets().budgetBytes();
     writeScores = new int[context.types().count()];
@@ -177,7 +173,7 @@ final class HostRun {
     } else {
       undo();
       countMemory(false);
-      forgetUndo();
+      executor.undo().clear();
     }
     return verdict;
   }
@@ -227,7 +223,7 @@ final class HostRun {
     } else if (verdict == Verdict.FINISHED) {
       finish((Submission.Call) submission, outcome, batch, first);
     }
-    forgetUndo();
+    executor.undo().clear();
     return verdict;
   }
 
@@ -401,18 +397,13 @@ final class HostRun {
     }
   }
 
-  private void forgetUndo() {
-    executor.undo().clear();
-    ranges.clear();
-  }
-
   private Outcome imposedAbort() {
     long maxWalkedBytes = scope.maxWalkedBytes(facts);
     if (isOversized) {
       return ImposedAborts.oversized(roomBytes);
     } else if (executor.foundHeapFull()) {
       undo();
-      forgetUndo();
+      executor.undo().clear();
       return executor.hadFilledHeap() ? ImposedAborts.filledHeap() : null;
     }
     return executor.usage().walkedBytes() > maxWalkedBytes
@@ -509,12 +500,12 @@ final class HostRun {
       }
       boolean isDigested =
           parcel.isLogged && batch.batch.digestsWrites() && !context.types().isRecord(slot.type);
-      boolean isKept = isDigested && addToDigest(slot, batch);
+      if (isDigested) {
+        addToDigest(slot, batch);
+      }
       if (isWritten(slot)) {
         require(parcel.isLogged, "only a logged call writes", slot);
-        if (!isKept) {
-          slot.keepWrites();
-        }
+        slot.keepWrites();
         slot.noteWrite(facts.position(), batch.epoch);
       }
     }
@@ -526,20 +517,13 @@ final class HostRun {
 
   /**
    * Once a write has been left out, so is each batch that uses the entity before its next encoding.
-   * Otherwise a replay would have to hash it for each batch that only reads it. Returns whether
-   * this has kept the run's writes.
+   * Otherwise a replay would have to hash it for each batch that only reads it.
    */
-  private boolean addToDigest(HostedSlot slot, HostBatch batch) {
+  private void addToDigest(HostedSlot slot, HostBatch batch) {
     WriteDigest kind = batch.batch.writeDigest();
     boolean isKnown = slot.canBeginChange(kind);
     if (slot.hasOpenChange() || (isKnown && !isWritten(slot))) {
-      return false;
-    }
-    long change = isKnown ? ranges.changeOf(slot, kind) : Runner.UNKNOWN_CHANGE;
-    if (change != Runner.UNKNOWN_CHANGE) {
-      batch.writes.addFollowed(slot, change);
-      slot.keepFollowedWrites(change);
-      return true;
+      return;
     }
     boolean isLuggage = slot.access == HostedSlot.Access.LUGGAGE;
     if (isKnown && (isLuggage || digestBudget.admits(slot, batch.placedNanos))) {
@@ -548,7 +532,6 @@ final class HostRun {
       counters.incrementIf(isWritten(slot), SchedulerCounter.UNDIGESTED_WRITES);
       batch.writes.leaveOut(slot);
     }
-    return false;
   }
 
   private void noteSource(HostBatch batch, HostedSlot slot) {
@@ -680,7 +663,6 @@ final class HostRun {
     @Override
     public void wrote(HostedSlot slot, int fromSavepoint, int toSavepoint) {
       slot.setChanged(true);
-      var _ = ranges.add(slot, fromSavepoint, toSavepoint);
     }
 
     @Override

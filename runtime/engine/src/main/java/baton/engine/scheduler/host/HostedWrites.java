@@ -6,18 +6,11 @@ import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.engine.scheduler.common.BatchInput;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What the calls of one {@link HostBatch} wrote, for its digest. */
 final class HostedWrites {
-  private static final int USUAL_WRITES = 6;
-
-  // The writes that the undo log told of, and what each added. Only the slots' names are read.
-  private final List<HostedSlot> followed;
-  private final LongArrayList followedDigests;
-
   private final List<EntityChange> changes = new ArrayList<>();
 
   /** The residents whose changes may not have ended. The encoder ends those of luggage. */
@@ -25,16 +18,6 @@ final class HostedWrites {
 
   /** The names of the entities that the digest leaves out, or null if there are none. */
   private SlotTable<ValueSlot> undigested;
-
-  HostedWrites(int callCount) {
-    followed = new ArrayList<>(USUAL_WRITES * callCount);
-    followedDigests = new LongArrayList(USUAL_WRITES * callCount);
-  }
-
-  void addFollowed(HostedSlot slot, long digest) {
-    followed.add(slot);
-    followedDigests.add(digest);
-  }
 
   /** Call it before the write is kept. */
   void beginChange(HostedSlot slot, WriteDigest kind) {
@@ -58,12 +41,6 @@ final class HostedWrites {
 
   /** Call it once the luggage has gone home. */
   void addTo(BatchInput input) {
-    for (int i = 0; i < followed.size(); i++) {
-      if (undigested == null
-          || undigested.find(followed.get(i).type, followed.get(i).key) == null) {
-        input.addWrites(followedDigests.getLong(i));
-      }
-    }
     for (EntityChange change : changes) {
       if (undigested == null || undigested.find(change.type(), change.key()) == null) {
         input.addWrites(change.digest());

@@ -412,7 +412,7 @@ public final class RequestOrigin {
     }
     standing.deadlineNanos = nowNanos + 1_000 * waitMicros;
     standing.undecidedCount = standing.members.size();
-    standing.input = new BatchInput(given.firstPosition(), context.types(), new ByteWriter());
+    standing.input = new BatchInput(standing.batch, context.types(), new ByteWriter());
     standing.sources = new BatchSources(given.firstPosition());
     unreported.put(given.firstPosition(), standing);
     placed.add(standing);

@@ -136,7 +136,7 @@ class HostDriverTest implements HostDriver.Results {
         new InterceptedProgram(
             SUMS.program(),
             (runner, method, arguments) -> {
-              if (method.getName().equals("contentHash")) {
+              if (method.getName().equals("canonicalForm")) {
                 throw new IllegalStateException("planted");
               }
               return method.invoke(runner, arguments);

@@ -1,0 +1,42 @@
+package baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens a log at which 0.4.0 stops. That release's {@code baton dev} served one call of each of
+ * {@code Club}'s workflows, and two of {@code pay} and {@code pair}, and was killed before any
+ * snapshot.
+ */
+@Tag("processes")
+@Timeout(300)
+class UnsteadyLogTest {
+  private static final Path KEPT = CompatibilityData.FOLDER.resolveSibling("unsteady");
+
+  @Test
+  void everyRequestIsKept(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    Path data = folder.resolve("data");
+    CompatibilityData.copyFiles(KEPT.resolve("log"), data.resolve("log"));
+    try (var dev = new DevProcess(KEPT.resolve("Club.java"), data)) {
+      JsonNode replies =
+          dev.call(
+              List.of(
+                  DevProcess.request("last", "Club/k", "pay"),
+                  DevProcess.request("count", "Club/k", "count"),
+                  DevProcess.request("next", "Club/k", "pay")));
+
+      assertThat(replies.get(0).path("position").asLong()).isEqualTo(10);
+      assertThat(replies.get(0).path("result").asInt()).isEqualTo(6);
+      assertThat(replies.get(1).path("status").asText()).isEqualTo("aborted");
+      assertThat(replies.get(2).path("result").asInt()).isEqualTo(7);
+    }
+  }
+}
