@@ -5,6 +5,10 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 
 ## The bugs of 0.4.0
 
+- [A reply held something of its process, and the next replay stopped every worker](replay-replies-with-words-of-a-process.md)
+- [The digest of writes was computed in two ways](replay-two-ways-to-digest.md)
+- [A default method called `count` linked to a stand-in's inner method](replay-inner-names-of-stand-ins.md)
+- [The only way past a replay that differed gave up acknowledged requests](replay-only-way-out-lost-requests.md)
 - [Waiting runs went on in the unit from before a migration](releases-1-old-units.md)
 - [A moved run went back to its old code](releases-2-move-was-never-stored.md)
 - [The migration of a merged branch never ran](releases-3-number-used-twice.md)

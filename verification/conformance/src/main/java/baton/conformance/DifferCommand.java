@@ -9,6 +9,7 @@ import baton.conformance.corpus.TestRequest;
 import baton.conformance.differ.ComparisonReport;
 import baton.conformance.differ.DifferCampaign;
 import baton.conformance.differ.LimitCoverage;
+import baton.conformance.processes.ProcessComparison;
 import baton.conformance.random.IndexPrograms;
 import baton.conformance.random.RandomPrograms;
 import baton.conformance.random.RunPrograms;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Gatherers;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -89,6 +91,12 @@ final class DifferCommand implements Callable<Integer> {
   @Option(names = "--indexes", description = "Makes the random programs use indexes.")
   private boolean indexes;
 
+  @Option(
+      names = "--processes",
+      description =
+          "Compares first runs, at owners and hosts, with replays in another process instead.")
+  private boolean processes;
+
   @Option(names = "--seed", description = "The seed of the first program. The others follow on.")
   private long seed = 1;
 
@@ -112,6 +120,7 @@ final class DifferCommand implements Callable<Integer> {
 
   private int applications;
   private int differing;
+  private long replyCount;
   private ComparisonReport.Counts counts = ComparisonReport.Counts.NONE;
 
   @Override
@@ -120,15 +129,20 @@ final class DifferCommand implements Callable<Integer> {
     List<Future<?>> jobs = new ArrayList<>();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       if (own != null) {
-        compare(own.application(sharing ? Expectation.SHARES : Expectation.AGREES));
+        compareAll(List.of(own.application(sharing ? Expectation.SHARES : Expectation.AGREES)));
       } else if (programs == 0) {
-        SourceApplication.compileTogether(chosenCases())
-            .forEach(application -> jobs.add(pool.submit(() -> compare(application))));
+        List<CorpusApplication> suite = SourceApplication.compileTogether(chosenCases());
+        for (List<CorpusApplication> some :
+            suite.stream()
+                .gather(Gatherers.windowFixed(processes ? PROGRAMS_PER_JAVAC_RUN : 1))
+                .toList()) {
+          jobs.add(pool.submit(() -> compareAll(some)));
+        }
       }
       for (int done = 0; done < programs; done += PROGRAMS_PER_JAVAC_RUN) {
         long firstSeed = seed + done;
         int count = Math.min(PROGRAMS_PER_JAVAC_RUN, programs - done);
-        jobs.add(pool.submit(() -> generate(firstSeed, count).forEach(this::compare)));
+        jobs.add(pool.submit(() -> compareAll(generate(firstSeed, count))));
       }
       for (Future<?> job : jobs) {
         job.get();
@@ -139,7 +153,7 @@ final class DifferCommand implements Callable<Integer> {
         differing,
         applications,
         Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
-        counts);
+        processes ? replyCount + " replies" : counts);
     return differing == 0 && applications > 0 ? 0 : 1;
   }
 
@@ -160,10 +174,27 @@ final class DifferCommand implements Callable<Integer> {
         .toList();
   }
 
-  private void compare(CorpusApplication application) {
+  private void compareAll(List<CorpusApplication> some) {
     if (saveFolder != null) {
-      save(application.source());
+      some.forEach(application -> save(application.source()));
     }
+    if (processes) {
+      ProcessComparison comparison = new ProcessComparison(seed);
+      some.forEach(comparison::add);
+      print(some.size(), comparison.replyCount(), comparison.differences());
+    } else {
+      some.forEach(this::compare);
+    }
+  }
+
+  private synchronized void print(int applicationCount, long replies, List<String> differences) {
+    applications += applicationCount;
+    replyCount += replies;
+    differing += (int) differences.stream().map(line -> line.split(": ", 2)[0]).distinct().count();
+    differences.forEach(difference -> System.out.println("DIFFERS " + difference));
+  }
+
+  private void compare(CorpusApplication application) {
     print(DifferCampaign.run(application, LimitCoverage.FULL, Duration.ofSeconds(timeoutSeconds)));
   }
 

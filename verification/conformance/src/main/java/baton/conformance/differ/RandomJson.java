@@ -9,11 +9,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Makes up the JSON of a value of some type. It gives null for a part that it cannot invent. */
-record RandomJson(RandomGenerator random) {
+public record RandomJson(RandomGenerator random) {
   /** A type may hold itself. */
   private static final int MAX_DEPTH = 4;
 
-  String of(Shape shape) {
+  public String of(Shape shape) {
     return of(shape, 0);
   }
 
