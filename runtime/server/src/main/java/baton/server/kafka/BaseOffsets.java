@@ -89,19 +89,23 @@ final class BaseOffsets {
    * Has the consumer take for corrupt every answer that is not believed. It shows nobody its
    * batches, and skips the true records behind a false one, so this reaches into it.
    *
+   * @param needsCheck false to let an answer pass that only another replica could confirm
    * @param refused is told why, on the thread that uses the consumer
    */
-  static void guard(KafkaConsumer<?, ?> consumer, int fetchBytes, Consumer<Verdict> refused) {
+  static void guard(
+      KafkaConsumer<?, ?> consumer, int fetchBytes, boolean needsCheck, Consumer<Verdict> refused) {
     try {
       Object network = Insides.follow(consumer, "delegate", "client");
       Field field = Insides.field(network, "client");
-      field.set(network, guarded((KafkaClient) field.get(network), fetchBytes, refused));
+      field.set(
+          network, guarded((KafkaClient) field.get(network), fetchBytes, needsCheck, refused));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("Kafka's consumer has changed its insides", e);
     }
   }
 
-  private static Object guarded(KafkaClient client, int fetchBytes, Consumer<Verdict> refused) {
+  private static Object guarded(
+      KafkaClient client, int fetchBytes, boolean needsCheck, Consumer<Verdict> refused) {
     return Proxy.newProxyInstance(
         KafkaClient.class.getClassLoader(),
         new Class<?>[] {KafkaClient.class},
@@ -109,7 +113,8 @@ final class BaseOffsets {
           try {
             Object result = method.invoke(client, arguments);
             if (method.getName().equals("poll")) {
-              ((List<?>) result).forEach(each -> mark((ClientResponse) each, fetchBytes, refused));
+              ((List<?>) result)
+                  .forEach(each -> mark((ClientResponse) each, fetchBytes, needsCheck, refused));
             }
             return result;
           } catch (InvocationTargetException thrown) {
@@ -118,12 +123,13 @@ final class BaseOffsets {
         });
   }
 
-  private static void mark(ClientResponse response, int fetchBytes, Consumer<Verdict> refused) {
+  private static void mark(
+      ClientResponse response, int fetchBytes, boolean needsCheck, Consumer<Verdict> refused) {
     if (response.responseBody() instanceof FetchResponse fetched) {
       for (var topic : fetched.data().responses()) {
         for (PartitionData answer : topic.partitions()) {
           Verdict verdict = check(answer, fetchBytes);
-          if (verdict != Verdict.BELIEVED) {
+          if (verdict == Verdict.CONTRADICTED || (verdict == Verdict.UNCHECKED && needsCheck)) {
             refused.accept(verdict);
             // The consumer keeps a failed answer that has records, and fails each later read by it.
             answer.setErrorCode(Errors.CORRUPT_MESSAGE.code()).setRecords(MemoryRecords.EMPTY);

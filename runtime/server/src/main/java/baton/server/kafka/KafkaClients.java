@@ -35,8 +35,12 @@ final class KafkaClients implements AutoCloseable {
   private final Runnable late;
   private final Map<FetchTimeout, BlockingDeque<KafkaReader>> idleReaders =
       Map.of(
-          FetchTimeout.USUAL, new LinkedBlockingDeque<>(MAX_IDLE_READERS),
-          FetchTimeout.SLOW_LINK, new LinkedBlockingDeque<>(1));
+          FetchTimeout.USUAL,
+          new LinkedBlockingDeque<>(MAX_IDLE_READERS),
+          FetchTimeout.SLOW_LINK,
+          new LinkedBlockingDeque<>(1),
+          FetchTimeout.PEEK,
+          new LinkedBlockingDeque<>(1));
   private final LinkSpeed link = new LinkSpeed();
   private final Set<KafkaReader> busyReaders = ConcurrentHashMap.newKeySet();
   private final Patience patience = new Patience();
@@ -85,20 +89,22 @@ final class KafkaClients implements AutoCloseable {
 
   /**
    * Reads records that may be large. Once that has failed, the link is taken to be slow. A broker
-   * that is gone still ends the wait, since these clients are then replaced. The control stream is
-   * read during outages, so its failures say nothing of the link.
+   * that is gone still ends the wait, since these clients are then replaced.
    */
   List<byte[]> read(int stream, long[] offsets) {
     long startNanos = System.nanoTime();
     try {
       return reading(reader -> reader.read(stream, offsets));
     } catch (LogUnavailable failure) {
-      if (stream != Streams.CONTROL
-          && System.nanoTime() - startNanos > FetchTimeout.USUAL.requestMillis * 1_000_000L) {
+      if (System.nanoTime() - startNanos > FetchTimeout.USUAL.requestMillis * 1_000_000L) {
         link.timedOut();
       }
       throw failure;
     }
+  }
+
+  List<byte[]> peek(int stream, long[] offsets) {
+    return reading(FetchTimeout.PEEK, reader -> reader.read(stream, offsets));
   }
 
   /** If the usual timeout cuts a fetch short, the read is made again with a long one. */

@@ -45,14 +45,18 @@ final class KafkaReader implements AutoCloseable {
    */
   enum FetchTimeout {
     /** A broker that has stopped answering costs little time. */
-    USUAL(700, TIMEOUT),
+    USUAL(700, TIMEOUT, KafkaSettings.FETCH_BYTES),
     /** A record of a megabyte crosses even a slow and shared link. */
-    SLOW_LINK(120_000, Duration.ofSeconds(10));
+    SLOW_LINK(120_000, Duration.ofSeconds(10), KafkaSettings.FETCH_BYTES),
+    /** Every worker peeks at once, so each gets one large record, or a few small ones. */
+    PEEK(120_000, Duration.ofSeconds(10), 8 << 10);
 
     final int requestMillis;
     private final Duration silence;
+    private final int fetchBytes;
 
-    FetchTimeout(int requestMillis, Duration silence) {
+    FetchTimeout(int requestMillis, Duration silence, int fetchBytes) {
+      this.fetchBytes = fetchBytes;
       this.requestMillis = requestMillis;
       this.silence = silence;
     }
@@ -81,12 +85,13 @@ final class KafkaReader implements AutoCloseable {
     this.late = late;
     consumer =
         new KafkaConsumer<>(
-            settings.forConsumer(timeout.requestMillis),
+            settings.forConsumer(timeout.requestMillis, timeout.fetchBytes),
             new ByteArrayDeserializer(),
             (_, value) -> pauseAfter(value));
     BaseOffsets.guard(
         consumer,
-        KafkaSettings.FETCH_BYTES,
+        timeout.fetchBytes,
+        /* needsCheck= */ timeout != FetchTimeout.PEEK,
         verdict -> isUnchecked = verdict == BaseOffsets.Verdict.UNCHECKED);
     partitions =
         IntStream.range(0, Streams.COUNT)

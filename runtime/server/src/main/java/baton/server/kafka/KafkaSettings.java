@@ -77,7 +77,7 @@ public record KafkaSettings(
     return settings;
   }
 
-  Map<String, Object> forConsumer(int requestMillis) {
+  Map<String, Object> forConsumer(int requestMillis, int fetchBytes) {
     Map<String, Object> settings =
         with(
             Map.of(
@@ -88,7 +88,7 @@ public record KafkaSettings(
                 "fetch.max.wait.ms",
                 0,
                 "max.partition.fetch.bytes",
-                FETCH_BYTES,
+                fetchBytes,
                 "max.poll.records",
                 Integer.MAX_VALUE));
     settings.put("auto.offset.reset", "none");

@@ -31,6 +31,11 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   }
 
   @Override
+  public List<byte[]> peek(int stream, long[] offsets) {
+    return log.peek(stream, offsets);
+  }
+
+  @Override
   public List<Entry> readFrom(int stream, long offset) {
     return log.readFrom(stream, offset);
   }

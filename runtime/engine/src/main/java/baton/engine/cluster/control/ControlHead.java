@@ -2,6 +2,7 @@ package baton.engine.cluster.control;
 
 import baton.engine.cluster.control.ControlRecord.Claim;
 import baton.engine.cluster.control.ControlRecord.LeaderAppend;
+import baton.engine.cluster.control.Landmarks.Landmark;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import java.util.List;
@@ -34,7 +35,10 @@ final class ControlHead {
     this.advanced = advanced;
   }
 
-  /** Blocks. Empty unless that record names landmarks, which only leaders since 0.4.1 do. */
+  /**
+   * Blocks. Empty unless that record names landmarks, which only leaders since 0.4.1 do, and the
+   * log gives them.
+   */
   Optional<ControlLogState> outline() {
     long end = log.end(Streams.CONTROL);
     forgetUnlessStillBefore(end);
@@ -48,8 +52,13 @@ final class ControlHead {
       kept.headMap(append.previous(), true).clear();
       keptGeneration = append.generation();
     }
-    List<Long> landmarks = append.landmarks().get().offsets();
-    fetch(landmarks.stream().mapToLong(Long::longValue));
+    List<Landmark> named = append.landmarks().get().all();
+    List<Long> landmarks = named.stream().map(Landmark::offset).toList();
+    fetch(named.stream().mapToLong(Landmark::offset));
+    if (!named.stream().allMatch(each -> each.is(kept.get(each.offset())))) {
+      forget();
+      return Optional.empty();
+    }
     kept.headMap(append.previous(), true).keySet().retainAll(landmarks);
     return Optional.of(
         ControlLogState.outlineOf(
@@ -138,7 +147,7 @@ final class ControlHead {
   }
 
   private List<ControlRecord> read(long[] offsets) {
-    List<byte[]> records = log.read(Streams.CONTROL, offsets);
+    List<byte[]> records = log.peek(Streams.CONTROL, offsets);
     return IntStream.range(0, offsets.length)
         .mapToObj(i -> ControlRecord.from(new Log.Entry(offsets[i], records.get(i))))
         .toList();

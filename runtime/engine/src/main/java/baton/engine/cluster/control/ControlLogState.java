@@ -120,7 +120,7 @@ public final class ControlLogState {
       switch (landmark) {
         case Claim claim -> outline.leader = claim.claimant();
         case LeaderAppend append -> append.entries().forEach(outline::take);
-        case LeaderProbe _ -> throw new LogUnavailable("the control log lacks a landmark");
+        case LeaderProbe _ -> throw new IllegalArgumentException("a probe is no landmark");
       }
     }
     outline.generation = last.generation();
@@ -379,13 +379,13 @@ public final class ControlLogState {
       case Claim claim when claim.deposes() == generation -> {
         generation = offset;
         leader = claim.claimant();
-        landmarks.claimed(offset);
+        landmarks.claimed(offset, claim);
         committed(offset);
       }
       case LeaderAppend append
           when append.generation() == generation && append.previous() == lastCommitted -> {
         append.entries().forEach(this::take);
-        landmarks.committed(offset, append.entries());
+        landmarks.committed(offset, append.previous(), append.entries());
         unsettled.removeIf(earlier -> earlier.offset() <= append.previous());
         committed(offset);
       }

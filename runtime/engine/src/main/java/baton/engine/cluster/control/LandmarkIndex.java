@@ -1,8 +1,10 @@
 package baton.engine.cluster.control;
 
 import baton.engine.cluster.control.ControlRecord.Claim;
+import baton.engine.cluster.control.Landmarks.Landmark;
 import baton.engine.cluster.port.Streams;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -21,9 +23,9 @@ final class LandmarkIndex {
    */
   private static final int MAX_UNSETTLED_RECORDS = 16;
 
-  private record Listing(long offset, long endPosition) {}
+  private record Listing(Landmark place, long endPosition) {}
 
-  private final Map<Class<?>, Long> lastByKind = new HashMap<>();
+  private final Map<Class<?>, Landmark> lastByKind = new HashMap<>();
   private final Deque<Listing> unsettled = new ArrayDeque<>();
 
   LandmarkIndex copy() {
@@ -33,15 +35,16 @@ final class LandmarkIndex {
     return copy;
   }
 
-  void claimed(long offset) {
-    lastByKind.put(Claim.class, offset);
+  void claimed(long offset, Claim claim) {
+    lastByKind.put(Claim.class, new Landmark(offset, claim.deposes()));
   }
 
-  void committed(long offset, List<ControlEntry> entries) {
+  void committed(long offset, long previous, List<ControlEntry> entries) {
+    Landmark place = new Landmark(offset, previous);
     for (ControlEntry entry : entries) {
-      lastByKind.put(entry.getClass(), offset);
+      lastByKind.put(entry.getClass(), place);
       switch (entry) {
-        case Manifest manifest -> listed(offset, manifest);
+        case Manifest manifest -> listed(place, manifest);
         case Roster _ -> lastByKind.remove(Claim.class);
         case Snapshot snapshot -> dropBefore(snapshot.streamOffsets().get(Streams.CONTROL));
         default -> {}
@@ -53,22 +56,22 @@ final class LandmarkIndex {
   Landmarks forRecordOf(List<ControlEntry> entries) {
     long own = Long.MAX_VALUE;
     LandmarkIndex next = copy();
-    next.committed(own, entries);
+    next.committed(own, own, entries);
     return new Landmarks(
         Stream.concat(
-                next.lastByKind.values().stream(), next.unsettled.stream().map(Listing::offset))
-            .filter(offset -> offset != own)
+                next.lastByKind.values().stream(), next.unsettled.stream().map(Listing::place))
+            .filter(place -> place.offset() != own)
             .distinct()
-            .sorted()
+            .sorted(Comparator.comparingLong(Landmark::offset))
             .toList());
   }
 
-  private void listed(long offset, Manifest manifest) {
+  private void listed(Landmark place, Manifest manifest) {
     long end = manifest.batches().stream().mapToLong(Manifest.Listed::endPosition).max().orElse(0);
-    if (!unsettled.isEmpty() && unsettled.getLast().offset() == offset) {
+    if (!unsettled.isEmpty() && unsettled.getLast().place().equals(place)) {
       end = Math.max(end, unsettled.removeLast().endPosition());
     }
-    unsettled.addLast(new Listing(offset, end));
+    unsettled.addLast(new Listing(place, end));
     unsettled.removeIf(listing -> listing.endPosition() <= manifest.settledPosition());
     if (unsettled.size() > MAX_UNSETTLED_RECORDS) {
       unsettled.removeFirst();
@@ -76,7 +79,7 @@ final class LandmarkIndex {
   }
 
   private void dropBefore(long cut) {
-    lastByKind.values().removeIf(offset -> offset < cut);
-    unsettled.removeIf(listing -> listing.offset() < cut);
+    lastByKind.values().removeIf(place -> place.offset() < cut);
+    unsettled.removeIf(listing -> listing.place().offset() < cut);
   }
 }

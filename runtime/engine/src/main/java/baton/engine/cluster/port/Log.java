@@ -36,6 +36,15 @@ public interface Log {
   List<byte[]> read(int stream, long[] offsets);
 
   /**
+   * Like {@link #read}, but the log sends little beyond those records. In return it may, if its
+   * disk is damaged, give an earlier record in the place of one, so the caller must tell them
+   * apart.
+   */
+  default List<byte[]> peek(int stream, long[] offsets) {
+    return read(stream, offsets);
+  }
+
+  /**
    * Every durable record from that offset, or from the first untrimmed one if that is later, to the
    * end as far as it is {@linkplain #confirmEnd known}. It does not wait for more. Used only for
    * the end of the control stream, and to look for objections. Other records may yet take the place
