@@ -399,3 +399,6 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Workers went on appending after the topic's settings had become unsafe](topic-settings-change.md)
 - [The way back from an upgrade ended in a log that 0.2.0 could not read](upgrade-way-back.md)
 - [Smaller bugs in values, with no ID](values-smaller-things.md)
+- [A worker with a full disk emptied the last copy](limits-4-a-full-worker-empties-the-last-copy.md)
+- [A bucket that was down filled the workers' disks](limits-3-a-scan-holds-up-compaction.md)
+- [A bucket that was down stopped the cluster at the next change](vault-1-an-old-copy-needs-the-bucket.md)

@@ -1,7 +1,7 @@
 package baton.server.backup;
 
 import baton.engine.cluster.port.Bucket;
-import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.BucketUnavailable;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -58,7 +58,7 @@ public record StoreBucket(BackupStore store) implements Bucket {
     try {
       return request.send();
     } catch (IOException failure) {
-      throw new LogUnavailable(
+      throw new BucketUnavailable(
           "the bucket fails at " + name + ": " + failure.getMessage(), failure);
     }
   }

@@ -395,7 +395,7 @@ public final class HashDisk implements Disk, Closeable {
   }
 
   private void compact(long maxBytes) {
-    long limit = behindScans(Math.min(segments.start() + maxBytes, segments.end() - fileBytes));
+    long limit = Math.min(segments.start() + maxBytes, segments.end() - fileBytes);
     while (segments.start() < limit && isMostlyWaste()) {
       guard(() -> compactUpTo(Math.min(limit, segments.start() + STEP_BYTES)));
     }
@@ -403,15 +403,11 @@ public final class HashDisk implements Disk, Closeable {
 
   /** Returns whether any is left. */
   private synchronized boolean compactAStepTowards(long end) {
-    long limit = behindScans(Math.min(end, segments.start() + STEP_BYTES));
+    long limit = Math.min(end, segments.start() + STEP_BYTES);
     if (segments.start() < limit) {
       guard(() -> compactUpTo(limit));
     }
     return segments.start() < end;
-  }
-
-  private long behindScans(long address) {
-    return scans.stream().mapToLong(OldestFirst::neededFrom).reduce(address, Math::min);
   }
 
   private boolean isMostlyWaste() {
@@ -419,9 +415,16 @@ public final class HashDisk implements Disk, Closeable {
     return segments.end() - segments.start() > 2 * (Math.max(0, wantedBytes) + fileBytes);
   }
 
+  /** It may stop sooner, so that each scan owes either all of the copies or none. */
   private void compactUpTo(long address) throws IOException {
+    List<UnvisitedRecords> owed =
+        scans.stream().filter(scan -> !scan.isOver).map(scan -> scan.unvisited).toList();
+    long limit =
+        owed.stream()
+            .mapToLong(records -> records.endOfRunAt(segments.start()))
+            .reduce(address, Math::min);
     Expansion oldest = new Expansion(IndexTables.ALL_PARTITIONS);
-    long next = segments.visit(segments.start(), address, oldest::add, oldest::isFull);
+    long next = segments.visit(segments.start(), limit, oldest::add, oldest::isFull);
     List<StoreEntry> latest = oldest.latest();
     List<Change> hot = new ArrayList<>();
     List<Change> cold = new ArrayList<>();
@@ -431,7 +434,13 @@ public final class HashDisk implements Disk, Closeable {
         (change.isCold() ? cold : hot).add(RequestRecord.withoutInternalCall(change));
       }
     }
+    long firstCopy = segments.end();
     List<StoreEntry> copies = entries.append(hot, entries.compress(cold));
+    for (UnvisitedRecords records : owed) {
+      if (records.removeBefore(next)) {
+        records.add(firstCopy, segments.end());
+      }
+    }
     tables.move(latest, copies);
     copies.forEach(expiring::add);
     segments.dropBefore(next);
@@ -470,14 +479,14 @@ public final class HashDisk implements Disk, Closeable {
 
   /**
    * Goes through the records that there were at its first step, in the order of the files, so a
-   * store that is larger than memory is read at the disk's full speed. Compaction stays behind it.
+   * store that is larger than memory is read at the disk's full speed. Those that compaction moves
+   * meanwhile come last.
    */
   private final class OldestFirst implements Scan {
     private final BitSet partitions;
     private volatile boolean isOver;
     private boolean hasBegun;
-    private long next;
-    private long end;
+    private final UnvisitedRecords unvisited = new UnvisitedRecords();
 
     OldestFirst(BitSet partitions) {
       this.partitions = partitions;
@@ -498,24 +507,21 @@ public final class HashDisk implements Disk, Closeable {
       isOver = true;
     }
 
-    long neededFrom() {
-      return hasBegun && !isOver ? next : Long.MAX_VALUE;
-    }
-
     private List<StoreEntry> step() {
       synchronized (HashDisk.this) {
         if (!hasBegun) {
           hasBegun = true;
-          next = segments.start();
-          end = segments.end();
+          unvisited.add(segments.start(), segments.end());
         }
-        if (isOver || next >= end) {
+        if (isOver || unvisited.isEmpty()) {
           isOver = true;
           return List.of();
         }
         try (var _ = steps.begin()) {
           Expansion step = new Expansion(partitions);
-          next = segments.visit(next, Math.min(end, next + STEP_BYTES), step::add, step::isFull);
+          long from = unvisited.first();
+          long to = Math.min(unvisited.endOfRunAt(from), from + STEP_BYTES);
+          var _ = unvisited.removeBefore(segments.visit(from, to, step::add, step::isFull));
           return step.latest();
         } catch (IOException damage) {
           throw folder.damaged(damage);

@@ -570,18 +570,34 @@ class HashDiskTest {
   }
 
   @Test
-  void compactionWaitsForAScanUntilThatIsCancelled() throws IOException {
+  void scansThatWaitHoldNoSpaceAndStillVisitEachUnchangedKeyOnce() throws IOException {
     List<Change> all =
-        IntStream.range(0, 10_000).mapToObj(i -> new Change(key(0, i), key(0, i))).toList();
+        IntStream.range(0, 14_000).mapToObj(i -> new Change(key(0, i), key(0, i))).toList();
+    List<Change> rewritten = all.subList(0, 4_000);
+    List<ByteBuffer> untouched =
+        all.stream().skip(rewritten.size()).map(it -> ByteBuffer.wrap(it.key())).toList();
     try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
-      disk.write(all);
-      Disk.Scan scan = disk.scan(BitSet.valueOf(new long[] {1}));
-      assertThat(scan.advance(_ -> {})).isTrue();
-      IntStream.range(0, 10).forEach(_ -> disk.write(all));
-      assertThat(files()).contains(folder.resolve("1.entries"));
-      scan.cancel();
-      IntStream.range(0, 5).forEach(_ -> disk.write(all));
-      assertThat(files()).hasSizeLessThan(16);
+      disk.write(all.subList(0, 10_000));
+      writeCold(disk, all.subList(10_000, all.size()));
+      IntStream.range(0, 30).forEach(_ -> disk.write(rewritten));
+      long usualBytes = disk.sizeBytes();
+      Map<Disk.Scan, List<ByteBuffer>> visited = new LinkedHashMap<>();
+
+      for (int round = 0; round < 4; round++) {
+        visited.put(disk.scan(BitSet.valueOf(new long[] {1})), new ArrayList<>());
+        visited.forEach((scan, keys) -> scan.advance(it -> keys.add(ByteBuffer.wrap(it.key()))));
+        IntStream.range(0, 50).forEach(_ -> disk.write(rewritten));
+        assertThat(disk.sizeBytes()).isLessThan(usualBytes * 3 / 2);
+      }
+
+      visited.forEach(
+          (scan, keys) -> {
+            while (scan.advance(it -> keys.add(ByteBuffer.wrap(it.key())))) {
+              disk.write(rewritten.subList(0, 500));
+            }
+            keys.retainAll(new HashSet<>(untouched));
+            assertThat(keys).hasSameSizeAs(untouched).doesNotHaveDuplicates();
+          });
     }
   }
 

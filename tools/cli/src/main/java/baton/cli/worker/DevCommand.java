@@ -14,6 +14,7 @@ import baton.compiler.diagnostics.CompileFailed;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.storage.ReadBack;
 import baton.engine.cluster.storage.Witness;
 import baton.server.disk.HashDisk;
 import baton.server.effects.Webhooks;
@@ -98,7 +99,7 @@ public final class DevCommand implements Callable<Integer> {
           HashDisk.open(
               folder.resolve("store"),
               MemoryBounds.diskBytes(),
-              doomed -> Witness.requireReplaceable(doomed, log, NAME));
+              doomed -> Witness.requireReplaceable(doomed, log, new ReadBack(log), NAME));
       byte[] code = codeOf(compiled);
       if (!Witness.holdsState(disk)) { // Otherwise the log was lost, and the worker says so.
         Founder.foundIfEmpty(log, code);

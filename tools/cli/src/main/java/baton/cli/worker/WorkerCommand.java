@@ -14,10 +14,10 @@ import baton.command.TextFiles;
 import baton.command.TopicOptions;
 import baton.command.UsageException;
 import baton.engine.cluster.port.Bucket;
-import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.storage.ReadBack;
 import baton.engine.cluster.storage.Witness;
 import baton.server.disk.HashDisk;
 import baton.server.effects.Webhooks;
@@ -257,11 +257,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
       // After a power loss the log takes longest to return, and the time until then is free.
       KafkaLog log = new KafkaLog(kafka, bases);
       Thread.ofPlatform().name("preload").daemon().start(() -> preload(log));
-      HashDisk disk =
-          HashDisk.open(
-              folder.resolve("store"),
-              MemoryBounds.diskBytes(),
-              doomed -> awaitReplaceable(doomed, kafka, log));
+      HashDisk disk = openStore(kafka, log);
       times.ended("opening the store");
       String clusterKey = Topic.await(kafka);
       PeerIdentity identity = new PeerIdentity(address, clusterKey, tls);
@@ -314,21 +310,33 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
     return tls;
   }
 
-  /** Waits for as long as the log is down, since the store may then be the last copy. */
-  private void awaitReplaceable(Disk doomed, KafkaSettings kafka, KafkaLog log) {
+  /**
+   * A store that is full or damaged may be the last copy. So it is tried again until either it
+   * opens, as when there is room, or all that would replace it has been read back.
+   */
+  private HashDisk openStore(KafkaSettings kafka, KafkaLog log)
+      throws IOException, InterruptedException {
+    ReadBack readBack = new ReadBack(log);
+    for (; ; Thread.sleep(Duration.ofSeconds(2))) {
+      try {
+        return HashDisk.open(
+            folder.resolve("store"),
+            MemoryBounds.diskBytes(),
+            doomed -> {
+              awaitTopic(kafka);
+              Witness.requireReplaceable(doomed, log, readBack, name);
+            });
+      } catch (LogUnavailable failure) {
+        LOG.warn(
+            "The store cannot be used, but may be the last copy, so it is kept: {}",
+            failure.getMessage());
+      }
+    }
+  }
+
+  private static void awaitTopic(KafkaSettings kafka) {
     try {
       Topic.await(kafka);
-      for (; ; Thread.sleep(Duration.ofSeconds(1))) {
-        try {
-          Witness.requireReplaceable(doomed, log, name);
-          return;
-        } catch (LogUnavailable failure) {
-          LoggerFactory.getLogger(WorkerCommand.class)
-              .warn(
-                  "The store cannot be used, but is kept until the log answers: {}",
-                  failure.getMessage());
-        }
-      }
     } catch (InterruptedException stopped) {
       Thread.currentThread().interrupt();
       throw new FatalException("Stopped while waiting for the log.", stopped);

@@ -5,7 +5,7 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.port.Bucket;
-import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.BucketUnavailable;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -88,7 +88,7 @@ final class SimulatedBucket {
         throw timeout();
       } else if (!files.containsKey(name)) {
         eventLoop.count("bucket_reads_of_deleted", 1);
-        throw new LogUnavailable("the bucket has no " + name);
+        throw new BucketUnavailable("the bucket has no " + name);
       }
       eventLoop.count("bucket_reads", 1);
       byte[] bytes = Arrays.copyOfRange(files.get(name), (int) start, (int) start + length);
@@ -126,9 +126,9 @@ final class SimulatedBucket {
       return eventLoop.now() < downUntil || eventLoop.chance(flakiness);
     }
 
-    private LogUnavailable timeout() {
+    private BucketUnavailable timeout() {
       timedOut.run();
-      return new LogUnavailable("the bucket did not answer");
+      return new BucketUnavailable("the bucket did not answer");
     }
   }
 }

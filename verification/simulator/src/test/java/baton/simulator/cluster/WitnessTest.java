@@ -22,6 +22,7 @@ import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.LocalSnapshotStore;
+import baton.engine.cluster.storage.ReadBack;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.Witness;
 import baton.engine.cluster.support.Telemetry;
@@ -363,11 +364,12 @@ class WitnessTest {
   @Test
   void itsStoreMayBeEmptiedForRoomOnlyIfTheLogHasAllOfIt() {
     Log log = cluster.log.connect(() -> false, () -> {});
-    Witness.requireReplaceable(witness.disk, log, "witness");
+    Witness.requireReplaceable(witness.disk, log, new ReadBack(log), "witness");
 
     for (Runnable harm : List.of(putTheLogBack, emptyTheLog)) {
       harm.run();
-      assertThatThrownBy(() -> Witness.requireReplaceable(witness.disk, log, "witness"))
+      assertThatThrownBy(
+              () -> Witness.requireReplaceable(witness.disk, log, new ReadBack(log), "witness"))
           .isInstanceOf(FatalException.class);
     }
   }
@@ -591,7 +593,8 @@ class WitnessTest {
     replaceLastRecord(streamOfTheLastDelta());
     cluster.log.failsComparison = _ -> true;
     Log log = cluster.log.connect(() -> false, () -> {});
-    assertThatThrownBy(() -> Witness.requireReplaceable(witness.disk, log, "witness"))
+    assertThatThrownBy(
+            () -> Witness.requireReplaceable(witness.disk, log, new ReadBack(log), "witness"))
         .isInstanceOf(LogUnavailable.class);
   }
 

@@ -1,6 +1,7 @@
 package baton.engine.cluster.format;
 
 import baton.engine.cluster.port.Bucket;
+import baton.engine.cluster.port.BucketUnavailable;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
@@ -188,7 +189,7 @@ public final class Blobs {
       byte[] blob =
           Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + blobRef.length()));
       if (!isIntact(blob, blobRef)) {
-        throw new LogUnavailable(
+        throw new BucketUnavailable(
             "the bucket's file %s is damaged at byte %d".formatted(file, blobRef.start()));
       }
       into.put(blobRef, blob);

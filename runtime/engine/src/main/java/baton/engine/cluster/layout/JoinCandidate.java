@@ -7,7 +7,7 @@ import java.util.BitSet;
 /**
  * A worker that asks to join.
  *
- * @param onDisk the partitions that it could bring up to date from deltas alone
+ * @param onDisk the partitions that it could bring up to date from the log alone
  * @param isCold whether its process has never served, so that its code is not yet compiled
  */
 public record JoinCandidate(

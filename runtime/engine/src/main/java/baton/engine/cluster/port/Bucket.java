@@ -4,8 +4,8 @@ import java.util.Map;
 
 /**
  * Durable files beside the {@link Log}, each written once, which all workers share. Only jobs call
- * it, several at once. Every method blocks, and throws {@link LogUnavailable} if it fails. Callers
- * retry, and bring their own checksums.
+ * it, several at once. Every method blocks, and throws {@link BucketUnavailable} if it fails.
+ * Callers retry, and bring their own checksums.
  */
 public interface Bucket {
   /**

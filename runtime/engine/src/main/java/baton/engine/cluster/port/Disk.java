@@ -20,13 +20,13 @@ public interface Disk extends Store {
   /**
    * Visits each key that is not written or deleted meanwhile once, in any order. It may visit the
    * others too, but only with a value that they had during that very step, since a fill does not
-   * apply earlier deltas again.
+   * apply earlier deltas again. It holds no space, however long it waits between two steps.
    */
   interface Scan {
     /** Blocks while it visits a few more keys, and returns whether any may be left. */
     boolean advance(Consumer<Change> visitor);
 
-    /** Gives up, without blocking. An unfinished scan may keep the disk from reclaiming space. */
+    /** Gives up, without blocking. */
     void cancel();
   }
 

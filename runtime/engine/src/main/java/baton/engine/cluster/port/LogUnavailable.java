@@ -1,7 +1,7 @@
 package baton.engine.cluster.port;
 
 /** The log did not answer in time, or no longer has the record. */
-public final class LogUnavailable extends RuntimeException {
+public sealed class LogUnavailable extends RuntimeException permits BucketUnavailable {
   public LogUnavailable(String message) {
     super(message);
   }

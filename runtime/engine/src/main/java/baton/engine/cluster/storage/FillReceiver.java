@@ -114,6 +114,10 @@ final class FillReceiver {
     return offered;
   }
 
+  void offerAgain(BitSet partitions) {
+    leftToTheLog.andNot(partitions);
+  }
+
   /**
    * Returns those that it has asked for. Nothing else may write them until their fill has ended.
    */

@@ -33,10 +33,12 @@ public final class LocalSnapshotStore {
 
   private static final long PAUSE_MILLIS = 1_000;
 
+  private static final long READ_BACK_PAUSE_NANOS = 10_000_000_000L;
+
   private final WorkerClock clock;
   private final Telemetry telemetry;
   private final Disk disk;
-  private final boolean hasBucket;
+  private final Log log;
   private final Witness witness;
   private final Jobs jobs;
   private final Runnable progressed;
@@ -81,7 +83,7 @@ public final class LocalSnapshotStore {
     this.telemetry = telemetry;
     this.disk = disk;
     this.progressed = progressed;
-    hasBucket = log.bucket().isPresent();
+    this.log = log;
     held = new HeldDeltas(maxUncutBytes / 2);
     witness = new Witness(log, disk);
     jobs = newJobs.get();
@@ -205,16 +207,19 @@ public final class LocalSnapshotStore {
     return disk.openingMillis();
   }
 
-  /** The partitions that hold something, and that layers and deltas could bring up to date. */
+  /**
+   * The partitions that hold something, and that the log could bring up to date. A copy that needs
+   * the bucket does not count, or it could be chosen over a current one while that is down.
+   */
   public BitSet recoverable() {
     return watermarks == null
         ? new BitSet()
-        : watermarks.between(Math.max(1, target.spare().number()), Long.MAX_VALUE);
+        : watermarks.between(Restore.oldestWithoutBucket(target), Long.MAX_VALUE);
   }
 
   /** Brings the disk up to that snapshot, which must be committed. */
   public void follow(Snapshot snapshot) {
-    if (!hasBucket && snapshot.base().lastIndex().isInBucket()) {
+    if (log.bucket().isEmpty() && snapshot.base().lastIndex().isInBucket()) {
       throw new FatalException("This worker cannot serve: " + Log.NEEDS_BUCKET + ".");
     }
     if (target == null) {
@@ -312,6 +317,8 @@ public final class LocalSnapshotStore {
       diskStepSince = clock.now();
     }
     restoringOwned.tick(restore -> isWorthResuming(restore, owned));
+    // The owners have what the bucket does not give, even if a fill of theirs has failed before.
+    restoringOthers.abandonIfTheBucketFails().ifPresent(fills::offerAgain);
     restoringOthers.tick(
         restore -> !areOthersSuspended() && isWorthResuming(restore, without(wanted, owned)));
     fills.tick();
@@ -323,12 +330,14 @@ public final class LocalSnapshotStore {
 
   private void open(Snapshot snapshot) {
     long clusterId = snapshot.clusterId();
-    record Opened(Optional<String> setAside, Optional<DiskMetadata> found) {}
+    record Opened(Optional<String> setAside, Optional<DiskMetadata> found, boolean hasOldCopy) {}
     jobs.insist(
         _ -> {
           Opened opened =
-              new Opened(witness.setAsideUnlessOf(clusterId), DiskMetadata.claim(disk, snapshot));
-          disk.dropSetAside(clusterId); // The witness has found all of it in the log.
+              new Opened(
+                  witness.setAsideUnlessOf(clusterId),
+                  DiskMetadata.claim(disk, snapshot),
+                  disk.noteOfSetAside(clusterId).isPresent());
           witness.keepDeploy();
           return opened;
         },
@@ -343,8 +352,24 @@ public final class LocalSnapshotStore {
           }
           watermarks = new PartitionWatermarks(ours.orElse(DiskMetadata.blank(snapshot)));
           ours.ifPresent(_ -> unfinished.or(watermarks.between(0, 1)));
+          if (opened.hasOldCopy()) {
+            dropSetAside(new ReadBack(log));
+          }
           finished();
         });
+  }
+
+  /** What was set aside of this cluster may be the last copy, until the log has given it all. */
+  private void dropSetAside(ReadBack readBack) {
+    Snapshot latest = target;
+    jobs.attempt(
+        () -> {
+          readBack.requireWhole(latest);
+          disk.dropSetAside(latest.clusterId());
+          return latest;
+        },
+        _ -> {},
+        () -> jobs.after(READ_BACK_PAUSE_NANOS, () -> dropSetAside(readBack)));
   }
 
   private void advance() {
@@ -374,6 +399,9 @@ public final class LocalSnapshotStore {
     }
     outdated = OutdatedCopies.among(fills.offered(others), watermarks, target, disk);
     others.andNot(outdated);
+    if (othersResumeAt == NEVER) {
+      outdated.clear(); // Until the cluster serves, their owners may have less than this disk.
+    }
     others.andNot(fill(without(others, watermarks.between(1, Long.MAX_VALUE))));
     restore(restoringOthers, areOthersSuspended() ? new BitSet() : others);
   }

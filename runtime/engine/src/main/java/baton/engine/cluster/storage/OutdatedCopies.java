@@ -7,7 +7,8 @@ import java.util.BitSet;
 /**
  * Finds the copies on a disk that are cheaper to fetch anew from their owners than to bring up to
  * date from the log. A worker keeps what it no longer needs, so a new standby often has an old
- * copy.
+ * copy. One that would need the bucket is always among them, since a live owner does not wait for
+ * that.
  */
 final class OutdatedCopies {
   /** So few deltas cost less than a scan of the owner's disk. */
@@ -25,8 +26,10 @@ final class OutdatedCopies {
       BitSet partitions, PartitionWatermarks watermarks, Snapshot latest, Disk disk) {
     long deltaBytes =
         latest.bytesSinceBase() / Math.max(1, latest.number() - latest.base().number());
-    BitSet outdated = new BitSet();
-    BitSet left = watermarks.between(1, latest.number() - MAX_HARMLESS_LAG);
+    long oldestNumber = Restore.oldestWithoutBucket(latest);
+    BitSet outdated = watermarks.between(1, oldestNumber);
+    outdated.and(partitions);
+    BitSet left = watermarks.between(oldestNumber, latest.number() - MAX_HARMLESS_LAG);
     left.and(partitions);
     while (!left.isEmpty()) {
       long watermark = watermarks.lowestOf(left);

@@ -105,6 +105,12 @@ final class Restore {
     }
   }
 
+  /** The lowest watermark above zero from which a restore reads nothing of a bucket. */
+  static long oldestWithoutBucket(Snapshot target) {
+    Snapshot.Base spare = target.spare();
+    return Math.max(1, spare.lastIndex().isInBucket() ? spare.lastNumber() : spare.number());
+  }
+
   boolean usesBase() {
     return !fromBase.isEmpty();
   }

@@ -2,14 +2,17 @@ package baton.engine.cluster.storage;
 
 import static baton.engine.cluster.support.WorkerClock.NEVER;
 
+import baton.engine.cluster.port.BucketUnavailable;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -24,6 +27,9 @@ final class RestoreRunner {
 
   /** A fetch that took less leaves room on the link for another beside it. */
   private static final long QUICK_FETCH_MILLIS = 500;
+
+  /** Well below the time after which a worker that cannot use the log leaves its generation. */
+  private static final long BUCKET_PATIENCE_MILLIS = 1_000;
 
   /** How much of the machine a restore may use. */
   enum Effort {
@@ -76,6 +82,7 @@ final class RestoreRunner {
   private int readCount;
   private boolean isWriting;
   private boolean hasReadFailed;
+  private boolean hasBucketFailed;
   private boolean isUnwanted;
   private int maxReadCount = Effort.ALL_CORES.stepsAhead;
   private long failingSince = NEVER;
@@ -148,6 +155,16 @@ final class RestoreRunner {
     }
   }
 
+  /** Drops a restore that the bucket has failed for a while, and returns its partitions. */
+  Optional<BitSet> abandonIfTheBucketFails() {
+    if (!hasReadFailed || !hasBucketFailed || troubleMillis() < BUCKET_PATIENCE_MILLIS) {
+      return Optional.empty();
+    }
+    isUnwanted = true;
+    forgetTrouble();
+    return Optional.of(restore.partitions);
+  }
+
   void tick(Predicate<Restore> isWorthResuming) {
     if (isUnwanted && readCount == 0 && !isWriting) {
       end(dropped);
@@ -196,7 +213,7 @@ final class RestoreRunner {
   private void plan() {
     Restore running = restore;
     readCount++;
-    jobs.attempt(
+    jobs.attemptOrTell(
         () -> {
           witness.stamp(running.target);
           return running.plan(log, disk, maxUncutBytes);
@@ -223,7 +240,7 @@ final class RestoreRunner {
     next.isFetching = true;
     long startedAt = clock.now();
     readCount++;
-    jobs.attempt(
+    jobs.attemptOrTell(
         () -> next.step.fetch(log),
         fetched -> {
           next.isFetching = false;
@@ -233,9 +250,9 @@ final class RestoreRunner {
           }
           readSucceeded();
         },
-        () -> {
+        failure -> {
           next.isFetching = false;
-          readFailed();
+          readFailed(failure);
         });
   }
 
@@ -262,8 +279,9 @@ final class RestoreRunner {
     advance();
   }
 
-  private void readFailed() {
+  private void readFailed(LogUnavailable failure) {
     readCount--;
+    hasBucketFailed = failure instanceof BucketUnavailable;
     failingSince = Math.min(failingSince, clock.now());
     lastFailedAt = clock.now();
     maxReadCount = 1;

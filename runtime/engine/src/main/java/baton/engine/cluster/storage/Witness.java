@@ -114,9 +114,9 @@ public final class Witness {
 
   /**
    * Call it before a store is emptied. Throws {@link FatalException} if the log lacks anything that
-   * the store holds, and {@link LogUnavailable} if that is not known yet.
+   * the store holds, and {@link LogUnavailable} until all that would replace it has been read back.
    */
-  public static void requireReplaceable(Disk disk, Log log, String worker) {
+  public static void requireReplaceable(Disk disk, Log log, ReadBack readBack, String worker) {
     Witness witness = new Witness(log, disk);
     ControlLogState logState = AcknowledgedState.read(log).whole();
     Optional<Objection> objection =
@@ -125,6 +125,7 @@ public final class Witness {
       throw witness.raise(objection.get(), logState, worker);
     } else if (logState.snapshot().isPresent()) {
       new StreamEndsCheck(log, logState).run();
+      readBack.requireWhole(logState.snapshot().get());
     }
   }
 

@@ -34,6 +34,12 @@ public final class Jobs {
 
   /** Runs the work once. */
   public <T> void attempt(Supplier<T> work, Consumer<T> done, Runnable logFailed) {
+    attemptOrTell(work, done, _ -> logFailed.run());
+  }
+
+  /** Likewise, for a caller that needs to know what has failed. */
+  public <T> void attemptOrTell(
+      Supplier<T> work, Consumer<T> done, Consumer<LogUnavailable> failed) {
     platform.start(
         () -> {
           try {
@@ -43,7 +49,7 @@ public final class Jobs {
             return unlessClosed(
                 () -> {
                   complain(failure);
-                  logFailed.run();
+                  failed.accept(failure);
                 });
           }
         });
