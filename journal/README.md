@@ -127,6 +127,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [570. Power losses on separate machines](570-power-losses-on-separate-machines.md)
 - [571. 128 machines](571-128-machines.md)
 - [572. The release on sixteen machines](572-the-release-on-sixteen-machines.md)
+- [610. Whose bucket it is](610-whose-bucket.md)
 
 What these changes came to is in [the results](results/wrong-answers-0.4.0.md).
 

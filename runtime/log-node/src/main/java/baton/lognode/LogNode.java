@@ -233,6 +233,11 @@ public final class LogNode {
     }
 
     @Override
+    public int folderId() throws IOException {
+      return FolderId.of(settings.folder(), settings.nodes().get(settings.self()).toString());
+    }
+
+    @Override
     public long setAsideCount() throws IOException {
       return folder.salvage().setAsideCount();
     }

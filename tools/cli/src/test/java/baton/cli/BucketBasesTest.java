@@ -70,7 +70,8 @@ class BucketBasesTest {
         run("backup", "--log", log, "-o", backup);
       } while (layerCountIn(backup) == earlierLayerCount);
 
-      Set<String> beforeTheRestore = bucket.sizes().keySet();
+      Set<String> beforeTheRestore = new HashSet<>(bucket.sizes().keySet());
+      assertThat(beforeTheRestore.removeIf(name -> name.contains("-sitemark-"))).isTrue();
       run("restore", backup, "--log", log, "--topic", "copy");
       List<String> ofTheCopy = new ArrayList<>(bucket.sizes().keySet());
       ofTheCopy.removeIf(name -> name.startsWith(beforeTheRestore.iterator().next().split("-")[0]));

@@ -8,12 +8,17 @@ import java.util.HexFormat;
 import java.util.Map;
 
 /** A cluster's {@link Bucket}, in a store like that of a backup. */
-public record StoreBucket(BackupStore store) implements Bucket {
+public record StoreBucket(BackupStore store, String address) implements Bucket {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int RANDOM_BYTES = 12;
 
   private interface Request<T> {
     T send() throws IOException;
+  }
+
+  /** For a store whose name says all about where it is. */
+  public StoreBucket(BackupStore store) {
+    this(store, store.toString());
   }
 
   @Override

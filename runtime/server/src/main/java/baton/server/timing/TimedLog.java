@@ -91,6 +91,11 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   }
 
   @Override
+  public List<NodePlace> nodePlaces() {
+    return log.nodePlaces();
+  }
+
+  @Override
   public void trim(int stream, long beforeOffset) {
     log.trim(stream, beforeOffset);
   }

@@ -5,8 +5,10 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.storage.BucketNames;
+import baton.engine.cluster.storage.BucketVouchers;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,13 +84,16 @@ final class CopyWatch implements Runnable {
     if (!snapshot.base().lastIndex().isInBucket()) {
       return;
     }
-    Set<String> names = bucket.sizes(BucketNames.prefixOf(snapshot.clusterId())).keySet();
+    Map<String, Long> sizes = bucket.sizes(BucketNames.prefixOf(snapshot.clusterId()));
     LogHead head = reader.poll();
+    Set<String> vouched = BucketVouchers.read(bucket, sizes, head.snapshot(), head.timeline());
     String file =
-        BucketNames.firstOfAnotherHistory(names, head.snapshot(), head.timeline()).orElse(null);
+        BucketNames.firstOfAnotherHistory(sizes.keySet(), head.snapshot(), head.timeline(), vouched)
+            .orElse(null);
     if (file != null) {
       if (!hasWarned) {
-        LOG.warn("A copy of this cluster's log has written {}. Give it a bucket of its own.", file);
+        LOG.warn(
+            "A copy of this cluster's log may have written {}. Give it a bucket of its own.", file);
       }
       var _ = purger.moveHorizon();
     }

@@ -5,12 +5,14 @@ import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.SpooledManifest;
 import baton.engine.cluster.port.Bucket;
+import baton.engine.cluster.port.BucketNotOwned;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.BasePlace;
 import baton.engine.cluster.storage.BucketNames;
+import baton.engine.cluster.storage.BucketOwnership;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.disk.HashDisk;
@@ -21,9 +23,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
@@ -77,7 +79,8 @@ final class Purger {
     return copies;
   }
 
-  synchronized CompletableFuture<String> purge(String id, boolean includesLog) {
+  synchronized CompletableFuture<String> purge(String id, Admin.PurgeScope scope) {
+    boolean includesLog = scope != Admin.PurgeScope.STORE;
     if (id.equals(latestId)) {
       return latest;
     } else if (!latest.isDone()) {
@@ -94,6 +97,9 @@ final class Purger {
             () -> {
               copies.lock();
               try {
+                if (includesLog && log.bucket().isPresent()) {
+                  checkBucket(scope == Admin.PurgeScope.LOG_AND_CLAIMED_BUCKET);
+                }
                 // It is looked for first, but holds up no other erasure.
                 Optional<String> sender =
                     includesLog ? droppedValues.findSender() : Optional.empty();
@@ -180,6 +186,20 @@ final class Purger {
     }
   }
 
+  /** A purge would wait for ever for a base that no worker may write. */
+  private void checkBucket(boolean claimsIt) throws InterruptedException {
+    var _ =
+        outlasting(
+            () -> {
+              Snapshot latest = reader.head().snapshot();
+              if (claimsIt) {
+                BucketOwnership.claim(log, latest);
+              }
+              BucketOwnership.requireNamedBy(latest.base(), log);
+              return latest;
+            });
+  }
+
   private String purgeLog() throws InterruptedException {
     droppedValues.removeAll();
     String aboutFences =
@@ -235,16 +255,16 @@ final class Purger {
         Duration.ofMillis(settings().snapshots().trimMillis())
             .multipliedBy(BucketNames.GRACE_PERIODS)
             .minusNanos(System.nanoTime() - committedNanos));
-    Set<String> names = bucket.sizes("").keySet();
+    Map<String, Long> sizes = bucket.sizes("");
     LogHead head = reader.head();
     // The log could else still drop that snapshot, and need the files again.
     log.secureEnd(Streams.CONTROL, new ControlRecord.LeaderProbe().toBytes());
-    BucketNames.unneeded(names, earlier, head.snapshot(), head.timeline()).forEach(bucket::delete);
-    String ours = BucketNames.prefixOf(head.snapshot().clusterId());
-    return names.stream().allMatch(file -> file.startsWith(ours))
+    var _ = BucketOwnership.sweep(log, sizes, earlier, head.snapshot(), head.timeline());
+    List<String> others = BucketNames.prefixesOfOthers(sizes.keySet(), head.snapshot());
+    return others.isEmpty()
         ? ""
-        : "The bucket's files whose names do not begin with %s are not this cluster's, and are not purged. A restore leaves those of the cluster before it.\n"
-            .formatted(ours);
+        : "The bucket's files whose names begin with %s are of other clusters, and are not purged. A restore leaves those of the cluster before it, but a cluster that shares the prefix has no other copy of them.\n"
+            .formatted(String.join(", ", others));
   }
 
   /**
@@ -374,7 +394,8 @@ final class Purger {
       try {
         return step.run();
       } catch (LogUnavailable failure) {
-        if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+        if (failure instanceof BucketNotOwned
+            || System.nanoTime() - startNanos > PATIENCE.toNanos()) {
           throw failure;
         }
       }

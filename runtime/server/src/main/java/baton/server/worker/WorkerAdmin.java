@@ -152,8 +152,8 @@ final class WorkerAdmin implements Admin {
   }
 
   @Override
-  public CompletableFuture<String> purge(String id, boolean includesLog) {
-    return purger.purge(id, includesLog);
+  public CompletableFuture<String> purge(String id, PurgeScope scope) {
+    return purger.purge(id, scope);
   }
 
   @Override

@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -217,7 +218,7 @@ public final class LayeredHistory {
       }
     }
     if (log.bucket().orElse(null) instanceof Bucket bucket) {
-      BucketNames.unneeded(bucket.sizes("").keySet(), latest, latest, Timeline.EMPTY)
+      BucketNames.unneeded(bucket.sizes("").keySet(), latest, latest, Timeline.EMPTY, Set.of())
           .forEach(bucket::delete);
     }
   }

@@ -182,7 +182,9 @@ class LayeredStateTest {
     }
     assertThat(state).isEqualTo(history.stateAt(base.lastNumber()));
     Set<String> names = log.bucket().orElseThrow().sizes("").keySet();
-    assertThat(BucketNames.unneeded(names, history.latest(), history.latest(), Timeline.EMPTY))
+    assertThat(
+            BucketNames.unneeded(
+                names, history.latest(), history.latest(), Timeline.EMPTY, Set.of()))
         .isEmpty();
 
     Log restored = new LayeredHistory.MemoryLog(Optional.empty());
@@ -191,7 +193,9 @@ class LayeredStateTest {
             .fill(restored);
     assertThat(stateIn(restored)).isEqualTo(history.stateAt(history.latest().number()));
     history.base().deltas(1).layer();
-    assertThat(BucketNames.unneeded(names, history.latest(), history.latest(), Timeline.EMPTY))
+    assertThat(
+            BucketNames.unneeded(
+                names, history.latest(), history.latest(), Timeline.EMPTY, Set.of()))
         .containsExactlyInAnyOrderElementsOf(names);
   }
 

@@ -332,7 +332,8 @@ class EchoBackend implements Backend, Admin, Program {
   }
 
   @Override
-  public CompletableFuture<String> purge(String id, boolean includesLog) {
+  public CompletableFuture<String> purge(String id, PurgeScope scope) {
+    boolean includesLog = scope != PurgeScope.STORE;
     return leave();
   }
 

@@ -52,7 +52,7 @@ public final class BucketOptions {
     StoreOptions service = new StoreOptions();
     service.endpoint = endpoint;
     service.region = region;
-    return Optional.of(
-        new StoreBucket(service.bucketAt(place, "--bucket-", "BATON_BUCKET_", ATTEMPT_TIMEOUT)));
+    BucketStore store = service.bucketAt(place, "--bucket-", "BATON_BUCKET_", ATTEMPT_TIMEOUT);
+    return Optional.of(new StoreBucket(store, store + " at " + endpoint.getAuthority()));
   }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code baton purge}. */
@@ -32,6 +33,12 @@ public final class PurgeCommand implements Callable<Integer> {
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Spec CommandSpec spec;
+
+  @Option(
+      names = "--own-bucket",
+      description =
+          "Says that the workers' --bucket is this cluster's, and that no original or copy of it needs the files there, which are then deleted. Give it once after a move.")
+  boolean ownsBucket;
 
   private long startMillis;
   private boolean isFirstPass = true;
@@ -60,6 +67,7 @@ public final class PurgeCommand implements Callable<Integer> {
 
   private void purgeOnce(AdminClient all) throws IOException, InterruptedException {
     String path = "/v1/admin/purge?id=" + UUID.randomUUID();
+    String firstScope = ownsBucket ? "&own=bucket" : "";
     Set<String> purged = new HashSet<>();
     Set<String> missed = new TreeSet<>();
     UsageException refusal = null;
@@ -69,7 +77,8 @@ public final class PurgeCommand implements Callable<Integer> {
       try {
         spec.commandLine()
             .getOut()
-            .println(worker.change(purged.isEmpty() ? path : path + "&only=store", new byte[0]));
+            .println(
+                worker.change(path + (purged.isEmpty() ? firstScope : "&only=store"), new byte[0]));
       } catch (UsageException failure) {
         if (!failure.getMessage().contains(Admin.PURGED_BUT_FOR_AN_EFFECT)) {
           throw failure;

@@ -6,6 +6,7 @@ import static baton.simulator.cluster.LogOracle.require;
 
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
+import baton.engine.cluster.port.Log;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.BucketNames;
 import baton.engine.cluster.storage.SnapshotIndex;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -67,6 +69,7 @@ final class LayerTrials {
           noteNeeded();
         };
     if (bucket != null) {
+      cluster.log.nodePlaces = List.of(new Log.NodePlace("log-0", OptionalLong.of(1)));
       // The state then seems large, so bases are rare.
       long extraBytes = 1L << random.nextInt(14, 26);
       cluster.machines.forEach(machine -> machine.disk.extraLastingBytes = extraBytes);

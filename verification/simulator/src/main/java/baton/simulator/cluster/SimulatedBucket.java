@@ -24,6 +24,7 @@ final class SimulatedBucket {
   double flakiness;
 
   long downUntil;
+  String address = "s3://state";
 
   /** Told before a file goes. */
   Consumer<String> deletionObserver = _ -> {};
@@ -63,6 +64,11 @@ final class SimulatedBucket {
     Connection(BooleanSupplier writesElsewhere, Runnable timedOut) {
       this.writesElsewhere = writesElsewhere;
       this.timedOut = timedOut;
+    }
+
+    @Override
+    public String address() {
+      return address;
     }
 
     @Override

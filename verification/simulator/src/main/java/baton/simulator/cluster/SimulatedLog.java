@@ -32,6 +32,7 @@ final class SimulatedLog {
   private final List<List<byte[]>> streams =
       Stream.<List<byte[]>>generate(ArrayList::new).limit(Streams.COUNT).toList();
   private final long[] starts = new long[Streams.COUNT];
+  private final long[] trimmedTo = new long[Streams.COUNT];
   private final long[] downUntil = new long[Streams.COUNT];
   private final long[] epochs = new long[Streams.COUNT];
   private ObjLongConsumer<byte[]> controlObserver = (_, _) -> {};
@@ -44,6 +45,8 @@ final class SimulatedLog {
 
   /** Null unless the cluster has one. */
   private SimulatedBucket bucket;
+
+  List<Log.NodePlace> nodePlaces = List.of();
 
   /** The chance of each kind of mishap, in each call. */
   double flakiness;
@@ -135,12 +138,13 @@ final class SimulatedLog {
     return streams.get(stream).size();
   }
 
-  /** Of the records that have not been trimmed. */
+  /** Of the records after the trims. Those that one leaves by chance may be a whole base. */
   long keptBytes() {
     long bytes = 0;
     for (int stream = 0; stream < Streams.COUNT; stream++) {
       List<byte[]> records = streams.get(stream);
-      for (byte[] record : records.subList((int) starts[stream], records.size())) {
+      for (byte[] record :
+          records.subList((int) Math.min(trimmedTo[stream], records.size()), records.size())) {
         bytes += record.length;
       }
     }
@@ -423,6 +427,7 @@ final class SimulatedLog {
       if (fails(stream)) {
         throw timeout();
       }
+      trimmedTo[stream] = Math.max(trimmedTo[stream], beforeOffset);
       long kept = eventLoop.chance(0.2) ? eventLoop.random.nextInt(5) : 0;
       if (beforeOffset - kept > starts[stream]) {
         eventLoop.count(
@@ -433,6 +438,11 @@ final class SimulatedLog {
       if (confirmsNoTrim.test(stream)) {
         throw timeout();
       }
+    }
+
+    @Override
+    public List<NodePlace> nodePlaces() {
+      return nodePlaces;
     }
 
     @Override

@@ -29,7 +29,7 @@ abstract class BucketFixture {
               .with("trimMillis", 100)
               .with("coldStartMillis", 0),
           new SimulatedReleases(List.of(new RelayProgram(0, 0)), () -> {}));
-  final SimulatedBucket bucket = cluster.log.addBucket();
+  SimulatedBucket bucket = cluster.log.addBucket();
   final SimulatedMachine first = cluster.addMachine();
   final SimulatedMachine second = cluster.addMachine();
   final SimulatedMachine third = cluster.addMachine();

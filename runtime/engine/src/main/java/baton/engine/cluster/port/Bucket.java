@@ -8,6 +8,9 @@ import java.util.Map;
  * Callers retry, and bring their own checksums.
  */
 public interface Bucket {
+  /** Does not block. Its service, name and prefix, as the operator has given them. */
+  String address();
+
   /**
    * Returns the file's name once it is durable. That begins with the prefix, and has never been
    * used by anybody. After a failure, the file may still appear at any later time.

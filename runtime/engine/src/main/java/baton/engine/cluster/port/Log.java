@@ -3,6 +3,7 @@ package baton.engine.cluster.port;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -129,6 +130,19 @@ public interface Log {
   /** Does not block. Where bases lie, if the operator has given this process such a place. */
   default Optional<Bucket> bucket() {
     return Optional.empty();
+  }
+
+  /**
+   * Where a log node runs. A copy of its disk has all of its records, and differs only in this.
+   *
+   * @param folderId stands for its own address, its host and its folder. Empty if the node has not
+   *     said.
+   */
+  record NodePlace(String address, OptionalLong folderId) {}
+
+  /** Empty if this log has no nodes. */
+  default List<NodePlace> nodePlaces() {
+    return List.of();
   }
 
   /** Does not block. Returns a new connection to that log node's spool. */

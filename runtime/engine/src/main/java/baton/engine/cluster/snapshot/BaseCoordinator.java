@@ -12,6 +12,7 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.settings.SnapshotSettings;
 import baton.engine.cluster.storage.BaseFiles;
 import baton.engine.cluster.storage.BasePlace;
+import baton.engine.cluster.storage.BucketOwnership;
 import baton.engine.cluster.storage.ReferenceCheck;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
@@ -289,8 +290,10 @@ final class BaseCoordinator {
     if (!isWanted.getAsBoolean()) {
       return;
     }
+    Base committed = base != null ? base.start().base() : layer.beneath();
     jobs.attempt(
         () -> {
+          BucketOwnership.requireNamedBy(committed, log);
           SnapshotIndex whole = index.get();
           files.requireInBucket(whole.parts());
           return new WrittenIndex(files.writeIndex(whole), SnapshotPart.costOf(whole.parts()));

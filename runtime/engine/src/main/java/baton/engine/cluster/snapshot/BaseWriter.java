@@ -2,12 +2,14 @@ package baton.engine.cluster.snapshot;
 
 import static baton.engine.cluster.support.WorkerClock.NEVER;
 
+import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.settings.SnapshotSettings;
 import baton.engine.cluster.storage.BaseFiles;
 import baton.engine.cluster.storage.BasePlace;
 import baton.engine.cluster.storage.BaseReader;
+import baton.engine.cluster.storage.BucketOwnership;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.LayerReader;
 import baton.engine.cluster.storage.LocalSnapshotStore;
@@ -180,8 +182,12 @@ public final class BaseWriter {
       List<Chunk> chunks = List.copyOf(unwritten.subList(0, count));
       int choice = self + failureCount;
       long startedAt = clock.now();
+      Snapshot.Base committed = localStore.base();
       jobs.attempt(
-          () -> files.writeParts(chunks, choice),
+          () -> {
+            BucketOwnership.requireNamedBy(committed, log);
+            return files.writeParts(chunks, choice);
+          },
           written -> {
             parts.addAll(written);
             unwritten.subList(0, chunks.size()).clear();

@@ -3,28 +3,39 @@ package baton.engine.cluster.snapshot;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.port.Bucket;
+import baton.engine.cluster.port.BucketNotOwned;
+import baton.engine.cluster.port.Log;
 import baton.engine.cluster.storage.BucketNames;
+import baton.engine.cluster.storage.BucketOwnership;
+import baton.engine.cluster.storage.BucketVouchers;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
-import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Deletes from the bucket the bases that no committed snapshot keeps, by the rules of {@link
- * BucketNames}. It also keeps a <em>mark</em> there, a tiny file that is named for a recent
+ * BucketOwnership}. It also keeps a <em>mark</em> there, a tiny file that is named for a recent
  * snapshot. By that a copy of the log sees that its original has gone on, long before the next
  * layer. It has its own jobs, so that a bucket which is slow or down holds up no trim.
  */
 final class BucketKeeper {
   private final long periodMillis;
   private final Telemetry telemetry;
+  private final Log log;
   private final Bucket bucket;
   private final Jobs jobs;
   private final Periodic turn;
   private final Periodic grace;
+  private final Periodic registration;
   private boolean isBusy;
+  private boolean isRegistering;
+  private boolean hasVouched;
+
+  /** The latest, even if an earlier leader has committed it. */
+  private Snapshot known;
 
   /** The latest that this leader has committed, or null. */
   private Snapshot latest;
@@ -43,16 +54,25 @@ final class BucketKeeper {
   private String mark;
 
   BucketKeeper(
-      long periodMillis, WorkerClock clock, Telemetry telemetry, Bucket bucket, Jobs jobs) {
+      long periodMillis,
+      WorkerClock clock,
+      Telemetry telemetry,
+      Log log,
+      Jobs jobs,
+      Snapshot inherited) {
     this.periodMillis = periodMillis;
     this.telemetry = telemetry;
-    this.bucket = bucket;
+    this.log = log;
+    bucket = log.bucket().orElseThrow();
+    known = inherited;
+    registration = new Periodic(clock);
     this.jobs = jobs;
     turn = new Periodic(clock);
     grace = new Periodic(clock);
   }
 
   void committed(Snapshot snapshot, Timeline itsTimeline) {
+    known = snapshot;
     if (snapshot.base().lastIndex().isInBucket()) {
       latest = snapshot;
       timeline = itsTimeline;
@@ -60,6 +80,11 @@ final class BucketKeeper {
   }
 
   void tick() {
+    if (known.base().lastIndex().isInBucket()
+        && !isRegistering
+        && registration.isDue(periodMillis)) {
+      register();
+    }
     boolean hasWork =
         latest != null
             && (latest.number() > markedNumber || latest.oldestBaseNumber() > sweptNumber);
@@ -67,15 +92,31 @@ final class BucketKeeper {
       isBusy = true;
       Snapshot marked = latest;
       String old = mark;
+      Optional<Timeline> unvouched = Optional.of(timeline).filter(_ -> !hasVouched);
       jobs.attempt(
-          () -> replaceMark(old, marked),
+          () -> {
+            BucketOwnership.requireNamedBy(marked.base(), log);
+            unvouched.ifPresent(each -> BucketVouchers.renew(bucket, marked, each));
+            return replaceMark(old, marked);
+          },
           name -> {
+            hasVouched = true;
             mark = name;
             markedNumber = marked.number();
             sweep();
           },
           this::rest);
     }
+  }
+
+  /** An idle leader does so too, since a copy that has served nothing still needs the bases. */
+  private void register() {
+    isRegistering = true;
+    Snapshot snapshot = known;
+    jobs.attempt(
+        () -> BucketOwnership.register(log, snapshot),
+        _ -> isRegistering = false,
+        () -> isRegistering = false);
   }
 
   /** Runs in a job. */
@@ -98,26 +139,25 @@ final class BucketKeeper {
       return;
     }
     String prefix = BucketNames.prefixOf(latest.clusterId());
-    jobs.attempt(() -> bucket.sizes(prefix).keySet(), this::deleteUnneeded, this::rest);
+    jobs.attempt(() -> bucket.sizes(prefix), this::deleteUnneeded, this::rest);
   }
 
-  private void deleteUnneeded(Set<String> names) {
+  private void deleteUnneeded(Map<String, Long> sizes) {
     Snapshot earlier = toSweep;
     Snapshot snapshot = latest;
     Timeline itsTimeline = timeline;
-    jobs.attempt(
-        () -> {
-          List<String> old = BucketNames.unneeded(names, earlier, snapshot, itsTimeline);
-          old.forEach(bucket::delete);
-          return old.size();
-        },
+    jobs.attemptOrTell(
+        () -> BucketOwnership.sweep(log, sizes, earlier, snapshot, itsTimeline),
         count -> {
           telemetry.count("bucket_files_deleted", count);
           sweptNumber = earlier.oldestBaseNumber();
           toSweep = null;
           rest();
         },
-        this::rest);
+        failure -> {
+          telemetry.count("bucket_sweeps_refused", failure instanceof BucketNotOwned ? 1 : 0);
+          rest();
+        });
   }
 
   private void rest() {

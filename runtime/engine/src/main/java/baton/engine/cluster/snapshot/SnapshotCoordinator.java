@@ -154,7 +154,7 @@ public final class SnapshotCoordinator {
     trimmer = new LogTrimmer(settings, clock, telemetry, log, jobs);
     bucketKeeper =
         log.bucket()
-            .map(bucket -> new BucketKeeper(settings.trimMillis(), clock, telemetry, bucket, jobs));
+            .map(_ -> new BucketKeeper(settings.trimMillis(), clock, telemetry, log, jobs, latest));
     periodMillis = snapshotPeriodMillis;
     lastCutMillis = clock.realMillis();
     latest.recentIndexes().stream().findFirst().ifPresent(this::noteEndsOf);

@@ -3,8 +3,8 @@ package baton.engine.cluster.storage;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.port.BucketUnavailable;
 import baton.engine.cluster.port.Log;
-import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +37,10 @@ public record BaseFiles(Log log, BasePlace place, String prefix) {
     return switch (place) {
       case AMONG_DELTAS -> Blobs.write(log, Streams.CATALOG, bytes);
       case OWN_STREAM -> Blobs.write(log, Streams.BASES, bytes);
-      case BUCKET -> Blobs.writeFile(log, prefix, List.of(bytes)).getFirst();
+      case BUCKET ->
+          Blobs.writeFile(
+                  log, prefix + BucketOwnership.indexInfixOf(Blobs.bucketOf(log)), List.of(bytes))
+              .getFirst();
     };
   }
 
@@ -47,14 +50,27 @@ public record BaseFiles(Log log, BasePlace place, String prefix) {
    */
   public void requireInBucket(List<SnapshotPart> parts) {
     if (place == BasePlace.BUCKET) {
-      Map<String, Long> sizes = Blobs.bucketOf(log).sizes(prefix);
-      for (SnapshotPart part : parts) {
-        BlobRef blob = part.blobRef();
-        if (sizes.getOrDefault(blob.file(), 0L) < blob.start() + blob.length()) {
-          throw new LogUnavailable(
-              "the leader's bucket lacks %s, which a worker has written; give all the same --bucket"
-                  .formatted(blob.file()));
-        }
+      requireAmong(Blobs.bucketOf(log).sizes(prefix), parts);
+    }
+  }
+
+  /** Fails unless this worker's bucket has that snapshot's base and layers, if they lie in one. */
+  static void requireWholeInBucket(Log log, Snapshot snapshot) {
+    if (snapshot.base().lastIndex().isInBucket()) {
+      Map<String, Long> sizes =
+          Blobs.bucketOf(log).sizes(BucketNames.prefixOf(snapshot.clusterId()));
+      StateIndexes.ofBase(log, snapshot.base())
+          .forEach(index -> requireAmong(sizes, index.parts()));
+    }
+  }
+
+  private static void requireAmong(Map<String, Long> sizes, List<SnapshotPart> parts) {
+    for (SnapshotPart part : parts) {
+      BlobRef blob = part.blobRef();
+      if (sizes.getOrDefault(blob.file(), 0L) < blob.start() + blob.length()) {
+        throw new BucketUnavailable(
+            "the bucket lacks %s. It has lost that file, or the workers differ in --bucket"
+                .formatted(blob.file()));
       }
     }
   }

@@ -254,6 +254,11 @@ public final class LocalSnapshotStore {
     follow(latest);
   }
 
+  /** That of the latest snapshot that is known to be committed. */
+  public Snapshot.Base base() {
+    return target.base();
+  }
+
   /** The expiry horizon of the latest snapshot that is known to be committed. */
   public long horizonMillis() {
     return target.horizonMillis();

@@ -224,7 +224,7 @@ public final class AdminRoutes {
   }
 
   public void purge(HttpExchange exchange) {
-    Query query = new Query(exchange.head.uri(), "id", "only");
+    Query query = new Query(exchange.head.uri(), "id", "only", "own");
     String id =
         query
             .text("id")
@@ -233,7 +233,16 @@ public final class AdminRoutes {
     if (!query.text("only").orElse("store").equals("store")) {
       throw Refusal.malformed("a purge takes only=store, or no only");
     }
-    await(exchange, backend.admin().purge(id, query.text("only").isEmpty()));
+    boolean claimsBucket = query.text("own").isPresent();
+    if (claimsBucket
+        && (query.text("only").isPresent() || !query.text("own").get().equals("bucket"))) {
+      throw Refusal.malformed("a purge takes own=bucket without only, or no own");
+    }
+    Admin.PurgeScope scope =
+        query.text("only").isPresent()
+            ? Admin.PurgeScope.STORE
+            : claimsBucket ? Admin.PurgeScope.LOG_AND_CLAIMED_BUCKET : Admin.PurgeScope.LOG;
+    await(exchange, backend.admin().purge(id, scope));
   }
 
   /** It describes only what the request's token may use, and only the cluster's present code. */

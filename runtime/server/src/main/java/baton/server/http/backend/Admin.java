@@ -70,11 +70,19 @@ public interface Admin {
   /** Hands this worker's partitions to the others, after which its process ends. */
   CompletableFuture<String> leave();
 
+  /** What a purge covers, besides this worker's store. */
+  enum PurgeScope {
+    STORE,
+    LOG,
+    /** The operator also says that no other cluster needs this one's files in the bucket. */
+    LOG_AND_CLAIMED_BUCKET
+  }
+
   /**
    * Removes old copies from this worker's files, after those in the log if that is asked. A second
    * call with the same ID joins the first.
    */
-  CompletableFuture<String> purge(String id, boolean includesLog);
+  CompletableFuture<String> purge(String id, PurgeScope scope);
 
   /** For the feed and for lists. Its methods block, so they need threads of their own. */
   LogReader logReader();

@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A caller that sends {@code TIME_REQUEST} as it connects gets the node's time of day after the
  * status, and one that sends {@code SET_ASIDE_REQUEST} the number of files that it has set aside.
+ * {@code FOLDER_REQUEST} gets a hash of its host and folder.
  */
 public final class StatusServer {
   private static final Logger LOG = LoggerFactory.getLogger(StatusServer.class);
@@ -47,6 +48,7 @@ public final class StatusServer {
   private static final int MAX_HANDSHAKES = 128;
   private static final int TIME_REQUEST = 'T';
   private static final int SET_ASIDE_REQUEST = 'D';
+  private static final int FOLDER_REQUEST = 'F';
   private static final int NUMBER_ATTEMPTS = 5;
 
   public interface Source {
@@ -58,6 +60,10 @@ public final class StatusServer {
 
     /** Empty if this node has nothing to give. */
     byte[] answer(PeerRequest request) throws IOException;
+
+    default int folderId() throws IOException {
+      return 0;
+    }
 
     default long setAsideCount() throws IOException {
       return 0;
@@ -129,9 +135,18 @@ public final class StatusServer {
 
   /** The number of a node's {@code damaged-*} files. Empty also if it runs 0.3.0. */
   public static OptionalLong askForSetAsideCount(Address address, boolean checksListener) {
-    // With certificates, 0.3.0 takes the request for a handshake. Its alert is no count.
-    return askForNumber(address, SET_ASIDE_REQUEST, checksListener).stream()
-        .filter(count -> count == (int) count)
+    return askForInt(address, SET_ASIDE_REQUEST, checksListener);
+  }
+
+  /** Stands for the node's host and folder. Empty also if it runs a release before 0.4.1. */
+  public static OptionalLong askForFolderId(Address address, boolean checksListener) {
+    return askForInt(address, FOLDER_REQUEST, checksListener);
+  }
+
+  /** With certificates, an older node takes the request for a handshake. Its alert is no answer. */
+  private static OptionalLong askForInt(Address address, int request, boolean checksListener) {
+    return askForNumber(address, request, checksListener).stream()
+        .filter(number -> number == (int) number)
         .findFirst();
   }
 
@@ -298,6 +313,8 @@ public final class StatusServer {
         }
       } else if (first == TIME_REQUEST) {
         new DataOutputStream(socket.getOutputStream()).writeLong(System.currentTimeMillis());
+      } else if (first == FOLDER_REQUEST) {
+        new DataOutputStream(socket.getOutputStream()).writeLong(requests.folderId());
       } else if (first == SET_ASIDE_REQUEST) {
         new DataOutputStream(socket.getOutputStream()).writeLong(requests.setAsideCount());
       } else if (first >= 0 && tls.isPresent()) {
