@@ -403,3 +403,4 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A bucket that was down filled the workers' disks](limits-3-a-scan-holds-up-compaction.md)
 - [A bucket that was down stopped the cluster at the next change](vault-1-an-old-copy-needs-the-bucket.md)
 - [Bases were deleted by a copy, or written to the wrong bucket](vault-3-whose-file-and-whose-bucket.md)
+- [A worker of a copied log joined the original](vault-13-a-worker-of-a-copy-joins-the-original.md)

@@ -13,6 +13,7 @@ import baton.engine.cluster.membership.FailoverHandler;
 import baton.engine.cluster.membership.Joiner;
 import baton.engine.cluster.membership.LeaderElect;
 import baton.engine.cluster.membership.MembershipState;
+import baton.engine.cluster.membership.SharedLogCheck;
 import baton.engine.cluster.membership.WonClaim;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -35,6 +36,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
   private final WorkerServices services;
   private final Deployer deployer;
   private final MembershipState membership;
+  private final SharedLogCheck sharedLog;
   private final Consumer<Generation> ended;
   private final EarlyMessages earlyMessages = new EarlyMessages();
 
@@ -60,6 +62,13 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     this.deployer = deployer;
     this.ended = ended;
     membership = services.membership();
+    sharedLog =
+        new SharedLogCheck(
+            services.self(),
+            services.telemetry(),
+            services.newJobs().get(),
+            services.ports().log(),
+            services.peerSender());
     seek();
   }
 
@@ -125,8 +134,10 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       case PeerMessage.Pong pong when isIn(pong.ping().generation()) -> generation.answered(pong);
       case PeerMessage.Pong pong -> asOutsider(outsider -> outsider.answered(from, pong));
       case PeerMessage.EnterGeneration entry -> entered(entry);
-      case PeerMessage.NewLeader(long itsGeneration, ClusterMember leader) ->
-          follow(itsGeneration, leader);
+      case PeerMessage.NewLeader(long itsGeneration, ClusterMember leader)
+          when membership.isNew(itsGeneration) ->
+          sharedLog.ifClaimed(itsGeneration, leader, () -> follow(itsGeneration, leader));
+      case PeerMessage.NewLeader _ -> {}
       case PeerMessage.Join join -> joined(join);
       case PeerMessage.NotLeading(long itsGeneration) ->
           asOutsider(outsider -> outsider.notLeading(itsGeneration));
@@ -146,6 +157,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     Map<String, SwitchApproval> askedFor = Map.copyOf(approvals);
     endRole();
     membership.use(wonClaim.logState().generation());
+    wonClaim.logState().roster().ifPresent(sharedLog::heardOf);
     services
         .telemetry()
         .notice(LifecycleEvent.CLAIM_WON, "generation " + wonClaim.logState().generation());
@@ -247,6 +259,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
             event -> services.telemetry().notice(event, "in generation " + roster.generation()));
     handover.ifPresent(SpoolHandover::close);
     handover = Optional.empty();
+    sharedLog.heardOf(roster);
     services.settings().adopt(agreedSettings);
     generation = new Generation(services, roster, snapshot, this);
     generation.scheduler().inherit(legacy);
@@ -255,7 +268,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
   }
 
   private void follow(long itsGeneration, ClusterMember leader) {
-    if (membership.isNew(itsGeneration)) {
+    if (membership.isNew(itsGeneration) && !hasRetired()) {
       if (isInside()) {
         becomeOutsider("generation " + itsGeneration + " has begun without it");
       }
@@ -268,18 +281,27 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
    * it denies being the leader only when it is sure.
    */
   private void joined(PeerMessage.Join join) {
-    if (leaderElect != null && leaderElect.generation() == join.generation()) {
-      leaderElect.joined(join);
-    } else if (isIn(join.generation())) {
-      if (join.eager()) {
-        generation.applied(join.candidate());
-      }
+    if (isElectIn(join.generation()) || isIn(join.generation())) {
+      sharedLog.ifProven(join, () -> admit(join));
     } else if (!membership.isNew(join.generation())
         || (joiner != null && joiner.declinesToLead())) {
       services
           .peerSender()
           .send(join.candidate().member(), new PeerMessage.NotLeading(join.generation()));
     }
+  }
+
+  /** The role may have changed while the joiner's proof was read. */
+  private void admit(PeerMessage.Join join) {
+    if (isElectIn(join.generation())) {
+      leaderElect.joined(join);
+    } else if (isIn(join.generation()) && join.eager()) {
+      generation.applied(join.candidate());
+    }
+  }
+
+  private boolean isElectIn(long number) {
+    return leaderElect != null && leaderElect.generation() == number;
   }
 
   private boolean mayWarmUpIn(long itsGeneration) {

@@ -60,7 +60,7 @@ class DecoderFuzzTest {
             ping,
             new PeerMessage.Pong(ping, 8, 250),
             new PeerMessage.Join(
-                3, new JoinCandidate(Samples.member(1), PARTITIONS, true), true, false),
+                3, new JoinCandidate(Samples.member(1), PARTITIONS, true), true, false, 5),
             new PeerMessage.Suspect(3, 1, List.of(0, 2), true, List.of(2)),
             new PeerMessage.StandbyDelta(3, 4, PARTITIONS, List.of(new byte[9]), KindSet.EMPTY),
             new PeerMessage.Fill(new FillMessage.Request(9, 7, PARTITIONS, 2)),

@@ -164,6 +164,17 @@ final class SimulatedLog {
     System.arraycopy(outages, 0, downUntil, 0, outages.length);
   }
 
+  /** A log that starts from images of this one's disks, and runs beside it. */
+  SimulatedLog image() {
+    SimulatedLog image = new SimulatedLog(eventLoop);
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      image.streams.get(stream).addAll(streams.get(stream));
+      image.starts[stream] = starts[stream];
+    }
+    image.showsLosses = true; // Or a read beyond its end would be taken for a bug.
+    return image;
+  }
+
   /** Returns what puts the log back as it is now, as old copies of all its folders would. */
   Runnable copy() {
     List<List<byte[]>> copies = streams.stream().map(List::copyOf).toList();

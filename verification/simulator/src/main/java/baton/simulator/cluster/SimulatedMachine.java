@@ -25,6 +25,9 @@ final class SimulatedMachine {
   /** Of the jobs that load code. */
   final JobStall loadStall = new JobStall();
 
+  /** The cluster's, unless its operator has named a copy. */
+  SimulatedLog log;
+
   /** Of each process that starts from now on. */
   String name;
 
@@ -64,6 +67,7 @@ final class SimulatedMachine {
   SimulatedMachine(SimulatedCluster cluster, int number) {
     this.cluster = cluster;
     this.number = number;
+    log = cluster.log;
     name = "worker-" + number;
     zone = "zone-" + number % cluster.zoneCount;
     settings = () -> cluster.settings;

@@ -86,7 +86,7 @@ final class SimulatedProcess implements Platform {
                 machine.number / cluster.workersPerMachine, eventLoop.random.nextLong()),
             machine.newestVersion);
     Log log =
-        cluster.log.connect(
+        machine.log.connect(
             () -> eventLoop.now() < machine.cutFromLogUntil,
             cluster
                 .log

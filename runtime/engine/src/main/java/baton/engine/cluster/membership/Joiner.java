@@ -58,6 +58,11 @@ public final class Joiner {
   /** With a ping of full size, which it sends only from when it knows the roster. */
   private boolean hasReachedLeader;
 
+  /** The leader for which it has written a {@link JoinProof}, or null. */
+  private ClusterMember provenTo;
+
+  private long proofEnd;
+  private boolean isProving;
   private long probedSince;
   private boolean leaderIsGone;
 
@@ -142,6 +147,7 @@ public final class Joiner {
       isEager = false;
       hasReachedLeader = false;
       membership.heardOf(itsGeneration);
+      heartbeat.restart(0); // Its proof waits for the leader's answer.
       apply();
     }
   }
@@ -157,6 +163,7 @@ public final class Joiner {
       notLeading(generation);
       return;
     }
+    prove();
     hasReachedLeader |= joinProbe != null && pong.ping().sentAt() > probedSince;
     heardAt = clock.now();
     if (joinProbe != null) {
@@ -203,6 +210,23 @@ public final class Joiner {
     }
   }
 
+  /** Only to a leader that answers, so that a worker appends nothing for one that has died. */
+  private void prove() {
+    if (!isProving && !leaderIsGone && !leader.equals(provenTo) && membership.hasAcceptedLog()) {
+      isProving = true;
+      JoinProof proof = new JoinProof(self, leader);
+      jobs.attempt(
+          () -> proof.appendTo(log),
+          end -> {
+            isProving = false;
+            provenTo = proof.leader();
+            proofEnd = end;
+            apply();
+          },
+          () -> isProving = false);
+    }
+  }
+
   private void apply() {
     // The winner of the next claim takes all that ask, and would have to find the bad links anew.
     if (membership.hasFailedAsLeader() && membership.wasDismissed() && declinesToLead()) {
@@ -224,7 +248,8 @@ public final class Joiner {
         generation,
         new JoinCandidate(self, localStore.recoverable(), !membership.hasServed()),
         isEager,
-        localStore.isOpening());
+        localStore.isOpening(),
+        leader.equals(provenTo) ? proofEnd : JoinProof.NONE);
   }
 
   private boolean isSilent() {

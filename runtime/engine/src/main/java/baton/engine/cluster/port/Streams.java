@@ -13,7 +13,10 @@ public final class Streams {
 
   private static final int FIRST_INPUT = 3;
 
-  /** Notes of workers whose disks hold what the log lacks. 0.2.0 used it for input. */
+  /**
+   * Notes of workers whose disks hold what the log lacks, and joiners' proofs. 0.2.0 used it for
+   * input.
+   */
   public static final int OBJECTIONS = 8;
 
   private static final int FIRST_STATE = 9;

@@ -249,13 +249,17 @@ public sealed interface PeerMessage {
    * An outsider's repeated request to join. Unless it is {@code eager}, it has not yet passed its
    * checks, and is taken in only by a cluster that is starting from cold. Until it has opened its
    * disk, it cannot say what that holds.
+   *
+   * @param proofEnd the offset after the record by which it shows that it uses the leader's log, or
+   *     zero. Older releases neither send nor read it.
    */
   @Tag(18)
   record Join(
       @Tag(1) long generation,
       @Tag(2) JoinCandidate candidate,
       @Tag(3) boolean eager,
-      @Tag(4) boolean isDiskUnknown)
+      @Tag(4) boolean isDiskUnknown,
+      @Tag(5) long proofEnd)
       implements PeerMessage {}
 
   /**
