@@ -9,6 +9,8 @@
 **Fix.** A joiner appends a record that names its own incarnation and the leader's, and the leader reads that back from its own log (`JoinProof`). A joiner whose record is not there is told that nobody leads it, and claims its own log. A worker follows a new leader only once it has read that one's claim (`SharedLogCheck`).
 The members of the last roster need no proof, so no takeover waits for one.
 
+The proof made a cold start a little later, and so `StateSearchTest` met an older fault. A new leader's first snapshot waited for the stream with the code, which no snapshot needs. That stream is now checked apart.
+
 **Test.** `CopiedLogTest` runs both logs on one simulated network.
 
 **Cost.** One small append and one read for each process that joins, and one read before a worker follows an announcement. `Join` has a new field, which 0.4.0 drops. A joiner of 0.4.0 is still believed until the cluster version is 18.

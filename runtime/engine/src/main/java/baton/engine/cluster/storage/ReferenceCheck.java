@@ -43,19 +43,19 @@ public final class ReferenceCheck {
   }
 
   private final Log log;
-  private final StreamEndsCheck inherited;
+  private final Inherited inheritedState;
+  private final Inherited inheritedCode;
   private final SortedMap<Integer, Held> lastByStream = new TreeMap<>();
-  private boolean hasCheckedInherited;
-
-  /** From before the first try at {@link #inherited}. */
-  private List<Long> firstEpochs = UNKNOWN_EPOCHS;
 
   private volatile List<Long> epochs = UNKNOWN_EPOCHS;
   private volatile LastBlobs lastBlobs = LastBlobs.NONE;
 
   public ReferenceCheck(Log log, ControlLogState logState) {
     this.log = log;
-    inherited = new StreamEndsCheck(log, logState);
+    inheritedState =
+        new Inherited(new StreamEndsCheck(log, logState, stream -> stream != Streams.CODE));
+    inheritedCode =
+        new Inherited(new StreamEndsCheck(log, logState, stream -> stream == Streams.CODE));
   }
 
   /** Does not block. Take them before a write is ordered, for its {@link #checkOf check}. */
@@ -100,7 +100,7 @@ public final class ReferenceCheck {
   /** One at a time, so that all which a stream's last blob stands for was there in one epoch. */
   private synchronized void check(List<Held> written, boolean includesCode) {
     epochs = log.epochs();
-    checkInherited();
+    inheritedState.check();
     // No snapshot refers to the code, so none waits for it.
     List<Held> all = new ArrayList<>(written);
     lastByStream.values().stream()
@@ -113,17 +113,33 @@ public final class ReferenceCheck {
         held.epoch = epochs.get(held.stream());
       }
     }
+    if (includesCode) {
+      inheritedCode.check();
+    }
     written.forEach(held -> held.blobs.forEach(blob -> note(blob, held.epoch)));
     lastBlobs =
         new LastBlobs(lastByStream.values().stream().map(last -> last.blobs.getFirst()).toList());
   }
 
-  private void checkInherited() {
-    if (!hasCheckedInherited) {
-      firstEpochs = firstEpochs.equals(UNKNOWN_EPOCHS) ? epochs : firstEpochs;
-      inherited.run();
-      inherited.lastBlobs().forEach(blob -> note(blob, firstEpochs.get(blob.stream())));
-      hasCheckedInherited = true;
+  /** What earlier leaders refer to in some streams, which is checked once. */
+  private final class Inherited {
+    private final StreamEndsCheck ends;
+    private boolean hasPassed;
+
+    /** From before the first try. */
+    private List<Long> firstEpochs = UNKNOWN_EPOCHS;
+
+    Inherited(StreamEndsCheck ends) {
+      this.ends = ends;
+    }
+
+    void check() {
+      if (!hasPassed) {
+        firstEpochs = firstEpochs.equals(UNKNOWN_EPOCHS) ? epochs : firstEpochs;
+        ends.run();
+        ends.lastBlobs().forEach(blob -> note(blob, firstEpochs.get(blob.stream())));
+        hasPassed = true;
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +28,7 @@ public final class StreamEndsCheck {
   private static final int MAX_FAILED_COMPARISONS = 5;
 
   private final Log log;
+  private final IntPredicate covers;
   private final Snapshot latest;
   private final StreamOffsets needed;
   private final long[] checked = new long[Streams.COUNT];
@@ -36,6 +38,12 @@ public final class StreamEndsCheck {
   private boolean knowsLastDelta;
 
   public StreamEndsCheck(Log log, ControlLogState logState) {
+    this(log, logState, _ -> true);
+  }
+
+  /** Of only some streams. */
+  StreamEndsCheck(Log log, ControlLogState logState, IntPredicate covers) {
+    this.covers = covers;
     this.log = log;
     latest = logState.snapshot().orElseThrow();
     needed = new StreamOffsets(latest);
@@ -101,7 +109,10 @@ public final class StreamEndsCheck {
    * not stand for a recorded blob, since it may have been written after that was lost.
    */
   List<BlobRef> lastBlobs() {
-    return Stream.concat(recorded.stream(), lastByStream.values().stream()).distinct().toList();
+    return Stream.concat(recorded.stream(), lastByStream.values().stream())
+        .filter(blob -> covers.test(blob.stream()))
+        .distinct()
+        .toList();
   }
 
   private void note(Payload payload) {
@@ -131,7 +142,7 @@ public final class StreamEndsCheck {
     lastByStream.forEach((stream, blob) -> log.expect(stream, blob.toSample()));
     List<Long> ends = needed.offsets();
     for (int stream = 0; stream < Streams.COUNT; stream++) {
-      if (ends.get(stream) > checked[stream]) {
+      if (covers.test(stream) && ends.get(stream) > checked[stream]) {
         log.requireEnd(stream, ends.get(stream));
         checked[stream] = ends.get(stream);
       }
