@@ -4,7 +4,6 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -20,12 +19,11 @@ public final class ControlReader {
   private final Log log;
   private final BooleanSupplier isAbandoned;
   private final ControlHead head;
-  private final AtomicLong progress = new AtomicLong();
 
   /** Null until the tail is needed. */
   private ControlFold fold;
 
-  private long furthestOffset = -1;
+  private volatile long furthestOffset = -1;
 
   /** Once {@code isAbandoned} says so, a read fails at its next record. */
   public ControlReader(Log log, BooleanSupplier isAbandoned) {
@@ -36,7 +34,7 @@ public final class ControlReader {
 
   /** Does not block. A number that rises while a read of the tail gets further than any before. */
   public long progress() {
-    return progress.get();
+    return furthestOffset;
   }
 
   /**
@@ -79,7 +77,6 @@ public final class ControlReader {
     requireWanted();
     if (entry.offset() > furthestOffset) {
       furthestOffset = entry.offset();
-      progress.incrementAndGet();
     }
   }
 
