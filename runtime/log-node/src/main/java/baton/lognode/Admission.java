@@ -90,6 +90,7 @@ final class Admission {
 
   /** Call it after {@link #repair}, and before the node answers anybody. */
   void survey() throws IOException {
+    folder.syncLastAppends();
     Map<StreamId, Replica> found = new HashMap<>(folder.survey());
     Map<StreamId, Path> folders = folder.replicasByStream();
     found.replaceAll(

@@ -75,7 +75,7 @@ final class SpoolCopier {
     if (spools.all().isEmpty()) {
       return;
     }
-    // After this, an answer of the last process helps to commit nothing that a peer gets later.
+    // This stands in for the seal, which a peer of 0.4.0 does not write.
     TimeUnit.NANOSECONDS.sleep(
         admittedNanos + TimeUnit.MILLISECONDS.toNanos(Spool.COMMIT_MILLIS) - System.nanoTime());
     for (int polls = 1; polls == 1 || isBehind(kafka); polls++) {
@@ -132,6 +132,9 @@ final class SpoolCopier {
 
   /** Without what the running broker has trimmed, which the files tell only seconds later. */
   byte[] answer(SpoolRequest request, Optional<RunningKafka> kafka) throws IOException {
+    if (request.offset() == 0 && kafka.isPresent()) {
+      seal(request.topic(), kafka.get());
+    }
     // The note comes first, so that it claims no record which the page lacks.
     NoteRecord note = spools.ofTopic(request.topic()).map(OwnSpool::forPeers).orElse(UNDECIDED);
     ByteArrayOutputStream page = new ByteArrayOutputStream();
@@ -146,6 +149,17 @@ final class SpoolCopier {
       page.write(spool.pageFrom(Math.max(request.offset(), trimmedOffset)));
     }
     return page.toByteArray();
+  }
+
+  /**
+   * The peer's last run may have acknowledged a record that has yet to arrive here. Once its copy
+   * has begun, such a record must commit nothing, since it would then be on this spool alone.
+   */
+  private void seal(String topic, RunningKafka kafka) throws IOException {
+    if (spools.ofTopic(topic).orElse(null) instanceof OwnSpool spool
+        && kafka.spool(spool.place.partition()).orElse(null) instanceof Partition replica) {
+      spool.writeNote(kafka, replica);
+    }
   }
 
   /**

@@ -37,6 +37,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.LeaderChangeMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -82,6 +84,24 @@ class AdmissionTest {
   void aNodeRestartsWhileAnotherIsDownIfTheThirdHoldsItsPledge() throws Exception {
     StatusServer.serve(settings.statusServer(1), Optional.empty(), () -> status(true, true));
     assertThat(awaitVote()).succeedsWithin(30, SECONDS);
+  }
+
+  @Test
+  void aNodeSyncsItsLastRecordsBeforeItSaysWhatItHolds(@TempDir Path scratch) throws Exception {
+    Path last = Files.createDirectory(root.resolve("baton-0")).resolve("%020d.log".formatted(0));
+    Files.createFile(last);
+    Path events = scratch.resolve("syncs.jfr");
+
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      new Admission(settings, new KafkaFolder(root), null, null).survey();
+      recording.dump(events);
+    }
+
+    assertThat(RecordingFile.readAllEvents(events))
+        .map(sync -> sync.getString("path"))
+        .contains(last.toString());
   }
 
   /** That peer may have been cut off, while this node and the absent one went on. */

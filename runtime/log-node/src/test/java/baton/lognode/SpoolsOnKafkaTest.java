@@ -198,6 +198,24 @@ class SpoolsOnKafkaTest {
   }
 
   @Test
+  void aNodeThatCopiesASpoolSealsIt() throws Exception {
+    nodes.awaitReady(0, 1, 2);
+    nodes.stop(0);
+    long offset = patiently(() -> appendOnce(1));
+
+    nodes.start(0);
+    nodes.awaitServing(0);
+
+    assertThat(patiently(() -> appendOnce(1))).isGreaterThan(offset + 1);
+  }
+
+  private long appendOnce(int node) {
+    try (Spool spool = log.spool(node)) {
+      return spool.append(new byte[1]);
+    }
+  }
+
+  @Test
   void theOtherSpoolsTakeNewConnectionsWhileANodeIsDown() throws Exception {
     append(0, "before").close();
 

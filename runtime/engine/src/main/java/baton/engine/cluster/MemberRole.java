@@ -201,7 +201,7 @@ final class MemberRole {
       quarantine.tick(clock.now() - servingSince);
       scheduler.allowHeavyRequests(quarantine.allowsHeavyRequests());
     }
-    dispatcher.ifPresent(PendingDispatcher::tick);
+    dispatcher.ifPresent(each -> each.tick(services.replyGate().notedPosition()));
     scheduler.tick();
     deltaWriter.tick();
     if (!services.localStore().areOthersSuspended()) {

@@ -255,6 +255,21 @@ public final class KafkaFolder {
     new CleanShutdownFileHandler(folder.toString()).write(epoch.getAsLong());
   }
 
+  /**
+   * Call it before the node says what it holds. A kill may have come between an append and its
+   * sync, and a power loss would then undo what the others have been told.
+   */
+  public void syncLastAppends() throws IOException {
+    for (Path log : logs()) {
+      for (Segment last : segmentsOf(log).reversed().stream().limit(RECOVERED_SEGMENTS).toList()) {
+        DurableFiles.sync(last.file());
+      }
+      if (Files.exists(log)) {
+        DurableFiles.sync(log);
+      }
+    }
+  }
+
   /** Empty once the broker is distrusted. */
   OptionalLong trustedBrokerEpoch() throws IOException {
     String epoch = Files.exists(brokerEpoch) ? Files.readString(brokerEpoch, ISO_8859_1) : "";

@@ -3,7 +3,9 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 
+import baton.EffectIds;
 import baton.engine.cluster.Worker;
+import baton.engine.cluster.control.Acknowledgment;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.CodecThread;
 import baton.engine.cluster.port.CrashMarkers;
@@ -311,6 +313,10 @@ final class SimulatedProcess implements Platform {
 
       @Override
       public void post(StateKey sender, PendingEffect effect, Consumer<Response> callback) {
+        LogOracle.require(
+            machine.disk.acknowledgment().map(Acknowledgment.CODEC::decode).stream()
+                .anyMatch(note -> note.settledPosition() > EffectIds.positionOf(effect.id())),
+            "an effect left before its worker's disk had a note of its transaction");
         cluster.receiver.receive(
             sender, effect, response -> SimulatedProcess.this.post(_ -> callback.accept(response)));
       }

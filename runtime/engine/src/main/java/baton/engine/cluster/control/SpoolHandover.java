@@ -7,6 +7,7 @@ import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -17,6 +18,7 @@ public final class SpoolHandover {
   private final Telemetry telemetry;
   private final Jobs jobs;
   private final Log log;
+  private final ControlReader reader;
   private final SpoolTail tail;
 
   /** Only the job uses it. */
@@ -30,6 +32,7 @@ public final class SpoolHandover {
     this.jobs = jobs;
     this.log = log;
     this.tail = tail;
+    reader = new ControlReader(log, jobs::isClosed);
   }
 
   public SpoolTail tail() {
@@ -56,7 +59,7 @@ public final class SpoolHandover {
    * Runs in a job. The spools of a later leader are left alone, since an append would seal them.
    */
   private int appendToSpools() {
-    OpenSpools listed = ControlLogState.read(log).openSpools();
+    OpenSpools listed = reader.outline(Optional.empty()).openSpools();
     if (listed.isEmpty() || !tail.covers(listed)) {
       return servedNodes.size();
     }

@@ -9,6 +9,7 @@ import baton.engine.cluster.port.SpoolNote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Reads one listed spool. While its epoch lasts, each read goes on from where the last one ended or
@@ -23,6 +24,7 @@ final class SpoolReader {
   private long epoch;
   private long nextOffset;
   private boolean hasSealed;
+  private final AtomicLong recordCount = new AtomicLong();
 
   SpoolReader(Log log, OpenSpools listed, Opened opened) {
     this.log = log;
@@ -30,6 +32,11 @@ final class SpoolReader {
     this.opened = opened;
     epoch = opened.epoch();
     nextOffset = opened.firstOffset();
+  }
+
+  /** Does not block. It rises with each record that is read. */
+  long progress() {
+    return recordCount.get();
   }
 
   Reading read() {
@@ -76,6 +83,7 @@ final class SpoolReader {
             records.add(found);
           }
           nextOffset = entry.offset() + 1;
+          recordCount.incrementAndGet();
         },
         latest -> note = Optional.of(latest));
     return new Reading(opened, epoch, note, List.copyOf(records));

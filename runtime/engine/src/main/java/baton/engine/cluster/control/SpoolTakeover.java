@@ -107,6 +107,7 @@ public final class SpoolTakeover {
   private void read(SpoolReader reader) {
     jobs.insist(
         failures -> sealAndRead(reader, failures),
+        reader::progress,
         reading -> {
           readings.add(reading);
           if (readings.areEnough()) {

@@ -35,8 +35,8 @@
  *   <li>Whoever needs all that was acknowledged reads the spools by rule 6, and then the control
  *       stream ({@code AcknowledgedState}).
  *   <li>A log node that starts adds its peers' records to its spool before it serves, so it can be
- *       followed by the next (journal page 513). A reader looks for those at any offset, and no
- *       manifest commits so late that the copy could miss it.
+ *       followed by the next (journal page 513). A reader looks for those at any offset. Each peer
+ *       seals its spool first, so no manifest commits that the copy has missed.
  *   <li>A leader that steps down appends all that it has not seen copied to the spools, with a mark
  *       of its end. A reader that reaches that mark needs no other spool ({@code SpoolHandover}).
  * </ol>

@@ -136,12 +136,19 @@ public final class PendingDispatcher implements PendingIndex.Observer {
     deliveries.changed(name);
   }
 
-  public void tick() {
+  /**
+   * @param notedPosition an effect leaves no sooner than a reply would, which is once this worker's
+   *     disk could show the loss of its transaction
+   */
+  public void tick(long notedPosition) {
     if (!leaderClock.isKnown()) {
       return; // The last batch may be so old that a request ID with its date has expired.
     }
     wakes.tick(nowMillis());
-    deliveries.tick(Math.max(firstPosition, scheduler.progress().committedPosition()));
+    if (notedPosition >= firstPosition) {
+      long committed = Math.max(firstPosition, scheduler.progress().committedPosition());
+      deliveries.tick(Math.min(committed, notedPosition));
+    }
   }
 
   /** Queues what has been gathered since the last call. */

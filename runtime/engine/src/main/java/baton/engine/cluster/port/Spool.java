@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 public interface Spool extends AutoCloseable {
   /**
    * Spools commit a record only within this long after it was sent. A log node that restarts waits
-   * as long before it copies its peers' spools, so it finds all that it has helped to commit.
+   * as long before it copies its peers' spools, so it finds all that it has helped to commit. Only
+   * peers of 0.4.0 need that, since later ones seal their spools before they are copied.
    */
   long COMMIT_MILLIS = 500;
 

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 
 /**
  * Holds a worker's replies until its own disk has a synced note of their manifests. So a disk
- * outside the log can show the loss of any request that a client has heard of.
+ * outside the log can show the loss of any request that a client has heard of. Effects wait for
+ * that note too.
  *
  * <p>One note is in flight, and the next covers all that was heard meanwhile (group commit). Only
  * replies wait, so a slow disk delays neither batches nor other workers' clients. A worker with no
@@ -76,6 +77,11 @@ public final class ReplyGate {
     heldCount += replies.length;
     heldBytes += bytes;
     syncIfDue();
+  }
+
+  /** The disk has a note that every position before this one is committed or void. */
+  public long notedPosition() {
+    return synced == null ? 0 : synced.settledPosition();
   }
 
   public boolean isEmpty() {
