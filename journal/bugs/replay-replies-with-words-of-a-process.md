@@ -12,6 +12,7 @@
 
 **Fix.** `OutcomeFrame.aborted` rewords every exception, from compiler version 4. A linkage error gives only its class. The description asks the canonical form's `isEmptyArray`. `AccessRules` has the JVM's rules for access.
 We found two more of the kind: a cast that `DateTimeFormatter.parse` wraps, and a Kotlin class with a space in its name. No list of wordings can be complete, so [the log now keeps the JDK's aborts](../590-one-digest-and-a-way-on.md), which also covers earlier jars.
+The new check first kept `baton cluster up` from resuming the cluster of `programs-1`, since it compiles the old jar again. That refusal is now only printed.
 
 **Test.** `ProcessComparisonTest`, with the cases `arguments-that-fail` and `what-only-a-live-entity-shows`; `AccessRulesTest`; `UnsteadyLogTest`.
 

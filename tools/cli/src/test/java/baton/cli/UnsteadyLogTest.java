@@ -1,7 +1,10 @@
 package baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.cli.compile.CompiledApplication;
+import baton.compiler.diagnostics.CompileFailed;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +23,14 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class UnsteadyLogTest {
   private static final Path KEPT = CompatibilityData.FOLDER.resolveSibling("unsteady");
+
+  /** 0.4.0 compiled this jar, which calls a method that its library has since hidden. */
+  @Test
+  void aJarThatIsNowRefusedDoesNotKeepAClusterFromResuming(@TempDir Path folder) throws Exception {
+    Path jar = KEPT.resolve("till.jar");
+    assertThatThrownBy(() -> CompiledApplication.in(folder, jar)).isInstanceOf(CompileFailed.class);
+    assertThat(CompiledApplication.jarToResume(folder, jar)).isEqualTo(jar);
+  }
 
   @Test
   void everyRequestIsKept(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {

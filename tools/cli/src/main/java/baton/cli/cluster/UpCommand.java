@@ -133,7 +133,7 @@ final class UpCommand implements Callable<Integer> {
     NodeProcesses processes = new NodeProcesses(folder);
     List<NodeEntry> nodes;
     FirstStart firstStart;
-    CompiledApplication compiled;
+    Path jar;
     KafkaSettings kafka;
     try (Closeable _ = folder.lock()) {
       boolean isNew = FirstStart.isUnused(folder);
@@ -145,9 +145,12 @@ final class UpCommand implements Callable<Integer> {
       if (!isLogOnly) {
         requireProperValues(wanted.getFirst(), folder);
       }
-      compiled = CompiledApplication.in(folder.path(), application);
-      nodes = stopUnwanted(wanted, processes);
       firstStart = new FirstStart(folder);
+      jar =
+          isNew || firstStart.isUnfinished()
+              ? CompiledApplication.in(folder.path(), application).jar()
+              : CompiledApplication.jarToResume(folder.path(), application);
+      nodes = stopUnwanted(wanted, processes);
       if (isLogOnly) {
         firstStart.end(); // Or a restore that failed would be followed by an empty cluster.
       } else if (isNew && remoteLog == null) {
@@ -166,14 +169,13 @@ final class UpCommand implements Callable<Integer> {
     Instant deadline = Instant.now().plusSeconds(timeoutSeconds);
     List<NodeEntry> logNodes = nodes.stream().filter(node -> node.hasRole(NodeEntry.LOG)).toList();
     awaitServing(processes, logNodes, deadline);
-    boolean isResumed =
-        !(firstStart.isUnfinished() && firstStart.finish(kafka, compiled.jar(), deadline));
+    boolean isResumed = !(firstStart.isUnfinished() && firstStart.finish(kafka, jar, deadline));
     if (!processes.awaitServing(nodes, USUAL_START) && FirstStart.isEmpty(kafka)) {
       throw new UsageException("The workers wait for %s: %s.".formatted(kafka, Log.IS_EMPTY));
     }
     awaitServing(processes, nodes, deadline);
     if (new OutdatedCode(nodes.getFirst(), workerFlags, Duration.ofSeconds(timeoutSeconds))
-        .replaceBy(compiled.jar())) {
+        .replaceBy(jar)) {
       System.out.println("Compiled the cluster's application again, with this version of Baton.");
     }
     System.out.printf("%d workers serve, the first at %s%n", workerCount, nodes.getFirst().http());

@@ -44,6 +44,22 @@ public record CompiledApplication(Path jar, String fingerprint) {
     return in(folder, application, CompiledApplication::compile);
   }
 
+  /**
+   * For a cluster that resumes with the code in its log. A jar that an earlier Baton compiled must
+   * not keep it from starting, even if this compiler refuses its classes.
+   */
+  public static Path jarToResume(Path folder, Path application) throws IOException {
+    try {
+      return in(folder, application).jar();
+    } catch (CompileFailed refusal) {
+      if (!isCompiled(application)) {
+        throw refusal;
+      }
+      System.err.printf("Mend this before the next deploy:%n%s%n", refusal.getMessage());
+      return application;
+    }
+  }
+
   /** The compiler reads the files itself, so its work counts only if nobody wrote to them. */
   static CompiledApplication in(Path folder, Path application, Compilation compilation)
       throws IOException {
