@@ -18,18 +18,23 @@ record JoinProof(ClusterMember joiner, ClusterMember leader) {
   /** In place of the end of a proof that has not been written. */
   static final long NONE = 0;
 
+  /** A proof is missing only after this many reads to the true end, since one may be damaged. */
+  private static final int CONFIRMED_READS = 2;
+
   /** Blocks, and returns the offset after it. */
   long appendTo(Log log) {
     return log.append(Streams.OBJECTIONS, List.of(toBytes()))[0] + 1;
   }
 
-  /** Blocks. It says no only after two reads to the confirmed end, since one may be damaged. */
+  /** Blocks. */
   boolean endsAt(long endOffset, Log log) {
-    if (isReadBefore(endOffset, log)) {
-      return true;
+    for (int i = 0; i < CONFIRMED_READS; i++) {
+      if (isReadBefore(endOffset, log)) {
+        return true;
+      }
+      log.confirmEnd(Streams.OBJECTIONS);
     }
-    log.confirmEnd(Streams.OBJECTIONS);
-    return isReadBefore(endOffset, log) || isReadBefore(endOffset, log);
+    return isReadBefore(endOffset, log);
   }
 
   private boolean isReadBefore(long endOffset, Log log) {
