@@ -317,7 +317,7 @@ public final class AdmissionQueue {
 
   /**
    * The long queues share what the short ones and the calls under way leave of the rate. A post is
-   * judged only once it has waited, since a worker that has been idle does not know its rate.
+   * judged only after seconds, since a cold worker's rate may rise a hundredfold in those.
    */
   private void handBackWhatCannotRunInTime() {
     double countPerMilli = limit.countPerMilli();
@@ -337,7 +337,8 @@ public final class AdmissionQueue {
         long waitedMillis = nowMillis - queue.getLast().group().admittedMillis();
         double reachedCount =
             countPerMilli * (settings.maxWaitMillis() - waitedMillis) - othersCount;
-        if (waitedMillis < settings.maxQueueMillis() || queue.size() <= reachedCount / longCount) {
+        if (waitedMillis < settings.queueTimeoutMillis()
+            || queue.size() <= reachedCount / longCount) {
           break;
         }
         late.add(uncount(queue.removeLast(), queue));

@@ -277,7 +277,7 @@ class AdmissionQueueTest {
     }
 
     assertThat(answeredNanos).hasSizeGreaterThan(4_500).allMatch(at -> at <= 20_200_000_000L);
-    assertThat(refusedNanos.stream().filter(at -> at < 3_000_000_000L).count())
+    assertThat(refusedNanos.stream().filter(at -> at < 9_000_000_000L).count())
         .isGreaterThan(10_000);
     assertThat(answeredNanos.size() + refusedNanos.size()).isEqualTo(21_000);
   }
