@@ -42,6 +42,8 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 
 ## Decisions of 0.4.1
 
+- [580. Only the winner of a claim reads the tail](580-outlines.md)
+- [581. In a grid, a change must pay](581-a-change-must-pay.md)
 - [590. One digest, and a way past a replay that differs](590-one-digest-and-a-way-on.md)
 - [620. Values from before a migration](620-old-values.md)
 
