@@ -56,6 +56,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [425. Waiting runs keep their code](425-kept-code.md)
 - [426. Migrations of waiting runs](426-migrations-of-runs.md)
 - [430. One walker for the Java client's values](430-one-walker-for-values.md)
+- [635. The first call's terms](635-the-first-calls-terms.md)
 - [435. An offset counts only with the epoch that gave it](435-an-offset-counts-only-with-its-epoch.md)
 - [436. The log's ID is pinned on each host](436-pinning-the-log.md)
 - [437. Which known losses and wrong answers are limits](437-limits-are-not-bugs.md)

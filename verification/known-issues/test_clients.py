@@ -28,6 +28,38 @@ def test_a_retry_may_spell_a_decimal_otherwise(control):
     promise(again == first, f"the retry of 12.50 as 12.5 got {again}")
 
 
+def test_a_retry_is_told_from_another_call_by_every_worker_and_after_a_replay(control):
+    sources = app('@Workflow public static String pay(Collection<String> names, Collection<Long> cents) { return names + " " + cents; }')
+    site = Site(sources, workers=2).up()
+    jdk("javac", "-parameters", "-proc:none", "-cp", CLASS_PATH, "-d", "out", sources + "/shop/Shop.java", write("Main.java", """
+      import baton.client.*;
+      public class Main {
+        public static void main(String[] words) {
+          var cents = java.util.Map.of("ann", Long.valueOf(words[1]), "bob", Long.valueOf(words[2]), "cy", 5L, "di", 7L);
+          try (BatonClient client = BatonClient.connect(words[0])) {
+            System.out.print(client.call(Call.of(shop.Shop::pay, cents.keySet(), cents.values()).withId("a")));
+          } catch (Rejected conflict) {
+            System.out.print("rejected");
+          }
+        }
+      }"""))
+
+    def pay(url, *cents):
+        return jdk("java", "-cp", "out:" + CLASS_PATH, "Main", url, *cents)
+    first = pay(site.url, 1, 900)
+    assert "ann" in first, first
+    for is_replayed in (False, True):
+        if is_replayed:
+            for worker in site.workers:
+                worker.kill()
+            site.start(site.workers)
+        for url in site.urls:
+            promise(pay(url, 1, 900) == first, "a retry from another JVM did not get the first reply")
+            promise(pay(url, 900, 2 if control else 1) == "rejected", "another call got the first reply")
+        alone = site.call("Shop/pay", ["di", "cy", "bob", "ann"], [7, 5, 900, 1], id="a")
+        promise(alone == first, f"a retry that names no sets got {alone}")
+
+
 def types_of(schema, document):
     if "$ref" in schema:
         return types_of(document["components"]["schemas"][schema["$ref"].split("/")[-1]], document)

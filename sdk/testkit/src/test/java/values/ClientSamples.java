@@ -228,4 +228,39 @@ public final class ClientSamples {
   public static int groups(List<Collection<String>> groups) {
     return groups.size();
   }
+
+  @Workflow
+  public static int rows(Collection<Collection<String>> rows) {
+    return rows.size();
+  }
+
+  @Workflow
+  public static String zip(Collection<String> names, Collection<Long> cents) {
+    return names + " " + cents;
+  }
+
+  @Workflow
+  public static boolean isOne(Collection<String> first, Collection<String> second) {
+    return first == second;
+  }
+
+  @Workflow
+  public static int distinct(Collection<Money> all) {
+    return all.size();
+  }
+
+  @Workflow
+  public static boolean isGiven(Optional<String> note) {
+    return note != null;
+  }
+
+  public static final class Mode {
+    public static final Mode DRY = new Mode();
+    public static final Mode LIVE = new Mode();
+  }
+
+  @Workflow
+  public static boolean isLive(Mode mode) {
+    return mode == Mode.LIVE;
+  }
 }

@@ -43,6 +43,11 @@ final class ArgumentWriter {
   /** The names and indexes that lead to the part that is being written. */
   private final List<Object> path = new ArrayList<>();
 
+  private final CallDigests digests;
+
+  /** That part's place for the digests. It is null beneath a transient field, as in a cache. */
+  private CallDigests.Place place = new CallDigests.Place(null, "");
+
   private boolean isExact;
   private boolean hasRecord;
   private boolean isDescribed;
@@ -53,6 +58,7 @@ final class ArgumentWriter {
   private ArgumentWriter(ValueWalker walker, ObjectNode entry) {
     this.walker = walker;
     this.entry = entry;
+    digests = new CallDigests(walker);
   }
 
   /** Adds them to the call's entry in a batch. */
@@ -61,7 +67,7 @@ final class ArgumentWriter {
     ArgumentWriter writer = new ArgumentWriter(walker, entry);
     ArrayNode json = entry.putArray("args");
     for (int i = 0; i < values.size(); i++) {
-      json.add(writer.part(i, values.get(i), types.get(i)));
+      json.add(writer.part(i, i, values.get(i), types.get(i)));
     }
     String description = null;
     if (writer.isDescribed || writer.needsDescription) {
@@ -73,25 +79,45 @@ final class ArgumentWriter {
     } else if (writer.isExact) {
       entry.put("exact", true);
     }
+    String digests = writer.digests.text();
+    if (digests != null) {
+      entry.put("digests", digests);
+    }
     if (writer.hasRecord) {
       ArgumentTrial.run(values.toArray(), description, walker);
     }
   }
 
-  private JsonNode part(Object nameOrIndex, Object value, JavaType type) {
+  /** The step leads to its place for the digests, and is null if they must leave it out. */
+  private JsonNode part(Object nameOrIndex, Object step, Object value, JavaType type) {
     path.add(nameOrIndex);
     if (path.size() > MAX_DEPTH) {
       throw new IllegalArgumentException(
           "an argument contains itself, or is nested over " + MAX_DEPTH + " deep");
     }
-    JsonNode json = write(value, type);
-    path.remove(path.size() - 1);
-    return json;
+    CallDigests.Place outer = place;
+    place = outer == null || step == null ? null : new CallDigests.Place(outer, step);
+    try {
+      return write(value, type);
+    } finally {
+      place = outer;
+      path.remove(path.size() - 1);
+    }
+  }
+
+  /** Takes note of something that JSON does not show, and that a worker must not ignore. */
+  private void describe(String trait) {
+    needsDescription = true;
+    if (place != null) {
+      digests.addTrait(place, trait);
+    }
   }
 
   private JsonNode write(Object value, JavaType type) {
     if (value == null) {
-      needsDescription |= ClientJson.isOptional(type.getRawClass());
+      if (ClientJson.isOptional(type.getRawClass())) {
+        describe("null");
+      }
       return NullNode.instance;
     } else if (isOpen(value, type) && !isNatural(value)) {
       throw refusal(value, type, "declare its type, or use a String, Long, List or Map");
@@ -103,12 +129,17 @@ final class ArgumentWriter {
       isDescribed = true;
       needsDescription |= !(value instanceof Record); // A copy of a record is equal to it.
     }
+    if (place != null) {
+      digests.add(place, value, part, identity);
+    }
     return switch (part.kind()) {
       case SCALAR -> scalar(value, type);
       case OPTIONAL -> {
         Object content = part.parts().stream().findAny().orElse(null);
         JsonNode json = content == null ? NullNode.instance : write(content, content(type));
-        needsDescription |= content != null && json.isNull();
+        if (content != null && json.isNull()) {
+          describe("present");
+        }
         yield json;
       }
       case OBJECT -> fields(value, part, type);
@@ -161,7 +192,10 @@ final class ArgumentWriter {
       entry.withArrayProperty("unordered").add(pointer()); // A retry may have another order.
     }
     ArrayNode array = MAPPER.createArrayNode();
-    part.parts().forEach(element -> array.add(part(array.size(), element, content(type))));
+    for (Object element : part.parts()) {
+      Object step = CallDigests.hasNoOrder(value, part) ? CallDigests.Place.ANY : array.size();
+      array.add(part(array.size(), step, element, content(type)));
+    }
     return array;
   }
 
@@ -177,13 +211,13 @@ final class ArgumentWriter {
     ObjectNode object = MAPPER.createObjectNode();
     for (Object each : part.parts()) {
       Map.Entry<?, ?> pair = (Map.Entry<?, ?>) each;
-      JsonNode name = part("", pair.getKey(), keys);
+      JsonNode name = part("", CallDigests.Place.ANY, pair.getKey(), keys);
       boolean isTyped = name.isTextual() || (keys.isConcrete() && !keys.isJavaLangObject());
       if (name.isNull() || name.isContainerNode() || !isTyped || object.has(name.asText())) {
         throw refusal(
             map, type, "its keys must be distinct strings, numbers or enums, of a declared type");
       }
-      object.set(name.asText(), part(name.asText(), pair.getValue(), content(type)));
+      object.set(name.asText(), part(name.asText(), name.asText(), pair.getValue(), content(type)));
     }
     return object;
   }
@@ -205,6 +239,10 @@ final class ArgumentWriter {
       Object held = values.next();
       if (!ValueWalker.isInJson(field.getKey(), field.getValue())) {
         needsDescription = true;
+        if (!Modifier.isTransient(field.getValue().getModifiers())
+            && walker.partOf(held).kind() == PartKind.SCALAR) {
+          describe(field.getKey() + "=" + ValueWalker.textOf(held));
+        }
       } else {
         JsonNode json = field(held, field.getValue(), type);
         if (!json.isNull() || walker.partOf(held).kind() != PartKind.OMITTED) {
@@ -218,10 +256,15 @@ final class ArgumentWriter {
   /** Only a worker knows whether a transient field is a cache, whose value it can do without. */
   private JsonNode field(Object value, Field field, JavaType owner) {
     int depth = path.size();
+    boolean isTransient = Modifier.isTransient(field.getModifiers());
     try {
-      return part(field.getName(), value, ClientJson.typeOf(field, owner));
+      return part(
+          field.getName(),
+          isTransient ? null : field.getName(),
+          value,
+          ClientJson.typeOf(field, owner));
     } catch (IllegalArgumentException refusal) {
-      if (!Modifier.isTransient(field.getModifiers())) {
+      if (!isTransient) {
         throw refusal;
       }
       path.subList(depth, path.size()).clear();

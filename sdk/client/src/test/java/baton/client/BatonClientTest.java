@@ -90,7 +90,7 @@ class BatonClientTest {
         .hasToString(
             """
             {"id":"b","class":"Shop","method":"bill","args":[{"wallets":["w/1"],\
-            "payer":"Wallet/w/1","sums":{"7":1.50},"due":"2027-01-04"}],"exact":true}\
+            "payer":"Wallet/w/1","sums":{"7":1.50},"due":"2027-01-04"}],"exact":true,"digests":"0"}\
             """);
   }
 

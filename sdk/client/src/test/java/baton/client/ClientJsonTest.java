@@ -558,7 +558,8 @@ class ClientJsonTest {
   @Test
   void plainRecordsAndListsHaveNoDescription() {
     assertThat(entryOf(new Seats("A", new ArrayList<>(List.of("ann"))), typeOf(Seats.class)))
-        .hasToString("{\"args\":[{\"row\":\"A\",\"names\":[\"ann\"]}],\"exact\":true}");
+        .hasToString(
+            "{\"args\":[{\"row\":\"A\",\"names\":[\"ann\"]}],\"exact\":true,\"digests\":\"0\"}");
   }
 
   @Test

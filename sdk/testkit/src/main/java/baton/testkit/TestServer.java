@@ -5,6 +5,7 @@ import baton.steps.calls.BadCall;
 import baton.steps.calls.CallBytes;
 import baton.steps.calls.CallerBytes;
 import baton.steps.calls.Exactness;
+import baton.steps.calls.RetryTerms;
 import baton.steps.calls.UnorderedArrays;
 import baton.testkit.json.Json;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,7 +27,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 
 /**
  * Lets a {@code BatonClient} call a testkit, so that code which uses the client can be tested with
@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  * on a cluster, a repeated request ID gets the first reply.
  */
 public final class TestServer implements AutoCloseable {
-  private record Answered(byte[] identity, ObjectNode reply) {}
+  private record Answered(byte[] call, ObjectNode reply) {}
 
   private static final String RUNS = "/v1/runs/";
 
@@ -139,16 +139,17 @@ public final class TestServer implements AutoCloseable {
       }
       Set<String> pointers = new HashSet<>();
       entry.path("unordered").forEach(pointer -> pointers.add(pointer.asText()));
-      byte[] identity = identityOf(call, UnorderedArrays.at(pointers));
+      byte[] encoded = testkit.encode(call, UnorderedArrays.at(pointers));
+      byte[] bytes =
+          entry.path("digests").textValue() instanceof String digests
+              ? RetryTerms.withDigests(encoded, digests)
+              : encoded;
       Answered first =
           answered.computeIfAbsent(
-              storedId(id, user), _ -> new Answered(identity, run(id, call, exactness)));
-      boolean isRetry =
-          Arrays.equals(first.identity, identity)
-              || IntStream.range(0, UnorderedArrays.GUESSES)
-                  .mapToObj(UnorderedArrays::guess)
-                  .anyMatch(other -> Arrays.equals(first.identity, identityOf(call, other)));
-      return isRetry ? first.reply : rejected(id, "conflict", "this ID was used for another call");
+              storedId(id, user), _ -> new Answered(bytes, run(id, call, exactness)));
+      return isRetry(first.call, bytes)
+          ? first.reply
+          : rejected(id, "conflict", "this ID was used for another call");
     } catch (BadCall mistake) {
       return rejected(
           id, mistake.isUnknownWorkflow() ? "unknown" : "malformed", mistake.getMessage());
@@ -162,8 +163,11 @@ public final class TestServer implements AutoCloseable {
     return user == null ? id : CallerBytes.undatedId(CallerBytes.hashOf(user.subject(), id));
   }
 
-  private byte[] identityOf(Call call, UnorderedArrays unordered) {
-    return CallBytes.identity(testkit.encode(call, unordered));
+  private static boolean isRetry(byte[] first, byte[] later) {
+    long key = 0; // Nobody looks for collisions here.
+    return RetryTerms.of(first, key) instanceof byte[] terms
+        ? RetryTerms.admit(CallBytes.fingerprint(first, key), terms, later, key)
+        : Arrays.equals(CallBytes.identity(first), CallBytes.identity(later));
   }
 
   private ObjectNode run(String id, Call call, Exactness exactness) {

@@ -17,12 +17,17 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -489,12 +494,129 @@ class ClientValuesTest {
   }
 
   @Test
-  void knownIssueARetryMustSayWhichOfFiveCollectionsWasASet() {
-    List<String> list = List.of("a");
+  void aRetryNeedNotSayWhichOfFiveCollectionsWasASet() {
+    List<String> list = List.of("a", "b");
 
-    assertThat(groups(List.of(list, list, list, list, new HashSet<>(list)))).isEqualTo(5);
-    assertThatThrownBy(() -> groups(List.of(list, list, list, list, list)))
+    assertThat(groups(List.of(list, list, list, list, new LinkedHashSet<>(list)))).isEqualTo(5);
+    assertThat(groups(List.of(list, list, list, list, list))).isEqualTo(5);
+    assertThat(groups(List.of(list, list, list, list, list.reversed()))).isEqualTo(5);
+    assertThatThrownBy(() -> groups(List.of(list, list, list, list.reversed(), list)))
         .isInstanceOf(Rejected.class);
+  }
+
+  @Test
+  void theKeysAndValuesOfAMapMayChangeTheirOrderOnlyTogether() {
+    // These keys collide, so a table keeps the order in which they were put.
+    Map<String, Long> first = table("Aa", 1, "BB", 900);
+    String reply = client.call(zip(first).withId("a"));
+
+    assertThat(reply).isEqualTo("[Aa, BB] [1, 900]");
+    assertThat(client.call(zip(table("BB", 900, "Aa", 1)).withId("a"))).isEqualTo(reply);
+    assertThat(client.call(zip(Map.copyOf(first)).withId("a"))).isEqualTo(reply);
+    assertThat(
+            client.call(
+                Call.of(ClientSamples::zip, List.of("BB", "Aa"), List.of(900L, 1L)).withId("a")))
+        .isEqualTo(reply);
+    assertDiffer(zip(first), zip(table("Aa", 900, "BB", 1)));
+    assertDiffer(zip(first), zip(table("BB", 1, "Aa", 900)));
+    assertDiffer(zip(Map.of("a", 1L, "b", 900L)), zip(Map.of("a", 900L, "b", 1L)));
+    assertDiffer(
+        zip(Collections.unmodifiableMap(new LinkedHashMap<>(first))),
+        zip(Collections.unmodifiableMap(new LinkedHashMap<>(table("BB", 1, "Aa", 900)))));
+  }
+
+  @Test
+  void aSetAndTheValuesOfAMapMayEachChangeTheirOrder() {
+    Set<String> names = new HashSet<>(List.of("x", "y"));
+
+    assertAlike(
+        Call.of(ClientSamples::zip, names, table("Aa", 1, "BB", 900).values()),
+        Call.of(ClientSamples::zip, names, table("BB", 900, "Aa", 1).values()));
+  }
+
+  /** The calls should differ. */
+  @Test
+  void knownIssueACopyOfAMapsKeysIsNotPairedWithItsValues() {
+    List<String> names = List.of("Aa", "BB");
+
+    assertAlike(
+        Call.of(ClientSamples::zip, names, table("Aa", 1, "BB", 900).values()),
+        Call.of(ClientSamples::zip, names, table("Aa", 900, "BB", 1).values()));
+  }
+
+  /** The calls should be alike. */
+  @Test
+  void knownIssueTheKeysOfOneMapArePairedWithTheValuesOfAnother() {
+    Set<String> names = table("x", 0, "y", 0).keySet();
+
+    assertDiffer(
+        Call.of(ClientSamples::zip, names, table("Aa", 1, "BB", 900).values()),
+        Call.of(ClientSamples::zip, names, table("BB", 900, "Aa", 1).values()));
+  }
+
+  @Test
+  void callsThatDifferOnlyInWhatJsonDoesNotShowAreNoRetries() {
+    List<String> list = new ArrayList<>(List.of("a"));
+    Set<String> caseless = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    caseless.add("a");
+    Money money = new Money(5);
+
+    assertDiffer(
+        Call.of(ClientSamples::isOne, list, list),
+        Call.of(ClientSamples::isOne, list, new ArrayList<>(list)));
+    assertDiffer(
+        Call.of(ClientSamples::distinct, List.of(money, money)),
+        Call.of(ClientSamples::distinct, List.of(money, new Money(5))));
+    assertDiffer(
+        Call.of(ClientSamples::book, new TreeSet<>(list)), Call.of(ClientSamples::book, caseless));
+    assertDiffer(
+        Call.of(ClientSamples::book, new TreeSet<>(list)), Call.of(ClientSamples::book, list));
+    assertDiffer(
+        Call.of(ClientSamples::isLive, ClientSamples.Mode.DRY),
+        Call.of(ClientSamples::isLive, ClientSamples.Mode.LIVE));
+    assertDiffer(
+        Call.of(ClientSamples::isGiven, null), Call.of(ClientSamples::isGiven, Optional.empty()));
+  }
+
+  @Test
+  void aRetryMayHaveFilledACacheOrMovedWhatIsDescribedWithinASet() {
+    Money money = new Money(5);
+    Call<Money> beforeUse = Call.of(ClientSamples::pay, money);
+    assertThat(money.hashCode()).isEqualTo(5);
+    assertAlike(beforeUse, Call.of(ClientSamples::pay, money));
+
+    List<Collection<String>> rows = List.of(new TreeSet<>(List.of("a", "b")), List.of("c", "d"));
+    assertAlike(
+        Call.of(ClientSamples::rows, new LinkedHashSet<>(rows)),
+        Call.of(ClientSamples::rows, new LinkedHashSet<>(rows.reversed())));
+  }
+
+  private static Map<String, Long> table(String first, long one, String second, long other) {
+    Map<String, Long> table = new HashMap<>();
+    table.put(first, one);
+    table.put(second, other);
+    return table;
+  }
+
+  private static Call<String> zip(Map<String, Long> cents) {
+    return Call.of(ClientSamples::zip, cents.keySet(), cents.values());
+  }
+
+  private <R> void assertAlike(Call<R> first, Call<R> retry) {
+    R reply = client.call(first);
+    assertThat(client.call(retry.withId(first.id()))).isEqualTo(reply);
+  }
+
+  /** Whichever comes first. */
+  private void assertDiffer(Call<?> one, Call<?> other) {
+    for (List<Call<?>> calls : List.<List<Call<?>>>of(List.of(one, other), List.of(other, one))) {
+      String id = UUID.randomUUID().toString();
+      Object reply = client.call(calls.getFirst().withId(id));
+      assertThatThrownBy(() -> client.call(calls.getLast().withId(id)))
+          .isInstanceOf(Rejected.class)
+          .hasMessageContaining("another call");
+      assertThat((Object) client.call(calls.getFirst().withId(id))).isEqualTo(reply);
+    }
   }
 
   private int groups(List<Collection<String>> groups) {

@@ -4,39 +4,53 @@ import baton.engine.state.Change;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
-import baton.steps.bytes.SipHash;
 import baton.steps.calls.CallBytes;
 import baton.steps.calls.InternalCall;
+import baton.steps.calls.RetryTerms;
 import java.util.Arrays;
 
 /**
  * The stored record of a request ID: a hash of the call that first used it, and that call's reply.
- * A retry with the same hash gets the reply, and a different call gets a conflict.
+ * A retry gets the reply, and a different call gets a conflict.
  *
  * @param internalCall for a wake or an answer, the bytes of its {@link InternalCall}, and else null
+ * @param terms a client's call's {@link RetryTerms}, or null. They take an internal call's place
  */
-public record RequestRecord(long fingerprint, SubmissionReply reply, byte[] internalCall) {
+public record RequestRecord(
+    long fingerprint, SubmissionReply reply, byte[] internalCall, byte[] terms) {
   private static final SubmissionReply.Status[] STATUSES = SubmissionReply.Status.values();
 
-  /**
-   * A keyed hash of a call. The key is secret, or an attacker could use someone's ID first with a
-   * colliding call, and the victim would get that call's reply instead of a conflict.
-   */
-  public static long fingerprintOf(byte[] call, long secretKey) {
-    return SipHash.of(secretKey, ~secretKey, CallBytes.identity(call));
+  /** The fingerprint is the call's {@link CallBytes#fingerprint} under that key. */
+  public static RequestRecord of(
+      byte[] call, long fingerprint, long secretKey, SubmissionReply reply) {
+    return InternalCall.isInternal(call)
+        ? new RequestRecord(fingerprint, reply, call, null)
+        : new RequestRecord(fingerprint, reply, null, RetryTerms.of(call, secretKey));
+  }
+
+  /** Whether that call, with that fingerprint, is the one that made this record. */
+  public boolean isRetriedBy(byte[] call, long callFingerprint, long secretKey) {
+    return terms == null
+        ? fingerprint == callFingerprint
+        : RetryTerms.admit(fingerprint, terms, call, secretKey);
   }
 
   public byte[] encode(ByteWriter scratch) {
     writeReply(scratch.clear().writeLong(fingerprint), reply);
-    if (internalCall != null) {
-      scratch.writeBytes(internalCall);
+    if (internalCall != null || terms != null) {
+      scratch.writeBytes(internalCall != null ? internalCall : terms);
     }
     return scratch.toByteArray();
   }
 
   public static RequestRecord decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return new RequestRecord(in.readLong(), readReply(in), in.hasMore() ? in.readBytes() : null);
+    long fingerprint = in.readLong();
+    SubmissionReply reply = readReply(in);
+    byte[] rest = in.hasMore() ? in.readBytes() : null;
+    return rest != null && InternalCall.isInternal(rest)
+        ? new RequestRecord(fingerprint, reply, rest, null)
+        : new RequestRecord(fingerprint, reply, null, rest);
   }
 
   /**

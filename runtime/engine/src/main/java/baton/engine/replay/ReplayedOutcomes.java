@@ -7,7 +7,7 @@ import baton.engine.batch.RequestRecord;
 import baton.engine.batch.SubmissionReply;
 import baton.steps.Outcome;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.calls.InternalCall;
+import baton.steps.calls.CallBytes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,10 +41,8 @@ final class ReplayedOutcomes {
       return null;
     }
     byte[] call = logged.call().call();
-    return new RequestRecord(
-            RequestRecord.fingerprintOf(call, fingerprintKey),
-            reply,
-            InternalCall.isInternal(call) ? call : null)
+    return RequestRecord.of(
+            call, CallBytes.fingerprint(call, fingerprintKey), fingerprintKey, reply)
         .encode(scratch);
   }
 

@@ -2,20 +2,37 @@ package baton.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.batch.RequestRecord;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.server.http.backend.CallGroup;
+import baton.steps.bytes.ByteWriter;
 import baton.steps.calls.CallBytes;
+import baton.steps.calls.Catalogue;
+import baton.steps.calls.UnorderedArrays;
+import baton.steps.release.CompilerRelease;
 import java.io.IOException;
-import java.util.Arrays;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Which calls count as retries of the first under their ID, on every route. */
 class RetriesTest extends ServerFixture {
-  private final Map<String, byte[]> identities = new ConcurrentHashMap<>();
+  private static final long KEY = 5;
+
+  private static final Catalogue OF_0_4_0 =
+      Catalogue.of(
+          List.of(EchoBackend.class.getNestMembers()),
+          new EchoBackend().entityTypes(),
+          CompilerRelease.V0_4_0);
+
+  private final RememberingBackend remembering = new RememberingBackend();
+
+  private final Map<String, RequestRecord> identities = new ConcurrentHashMap<>();
 
   private final class RememberingBackend extends EchoBackend {
     @Override
@@ -33,16 +50,24 @@ class RetriesTest extends ServerFixture {
             ? SubmissionReply.Status.COMMITTED
             : SubmissionReply.Status.UNKNOWN;
       }
-      byte[] identity = CallBytes.identity(call.call());
-      return Arrays.equals(identity, identities.computeIfAbsent(call.requestId(), _ -> identity))
+      RequestRecord own = recordOf(call.call());
+      return identities
+              .computeIfAbsent(call.requestId(), _ -> own)
+              .isRetriedBy(call.call(), own.fingerprint(), KEY)
           ? SubmissionReply.Status.COMMITTED
           : SubmissionReply.Status.CONFLICT;
     }
   }
 
+  private static RequestRecord recordOf(byte[] call) {
+    var reply = new SubmissionReply(SubmissionReply.Status.COMMITTED, 7, 9, new byte[] {'1'});
+    RequestRecord record = RequestRecord.of(call, CallBytes.fingerprint(call, KEY), KEY, reply);
+    return RequestRecord.decode(record.encode(new ByteWriter()));
+  }
+
   @BeforeEach
   void serve() throws IOException {
-    server = HttpServer.start(HttpSettings.loopback(0), new RememberingBackend(), registry);
+    server = HttpServer.start(HttpSettings.loopback(0), remembering, registry);
   }
 
   @Test
@@ -82,8 +107,7 @@ class RetriesTest extends ServerFixture {
 
   @Test
   void anIdWithASpaceAtAnEndServesOnlyForARetry() throws IOException {
-    identities.put(
-        "old ", CallBytes.identity(backend.catalogue().encode("Echo", null, "pay", "[[],[]]")));
+    identities.put("old ", recordOf(backend.catalogue().encode("Echo", null, "pay", "[[],[]]")));
 
     assertThat(inBatch("new ", "[[],[]]", "")).isEqualTo("rejected");
     assertThat(inBatch(" new", "[[],[]]", "")).isEqualTo("rejected");
@@ -98,6 +122,47 @@ class RetriesTest extends ServerFixture {
     assertThat(described("a", "nonsense")).isEqualTo("committed");
     assertThat(described("b", "nonsense")).isEqualTo("rejected");
     assertThat(identities).containsOnlyKeys("a");
+  }
+
+  @Test
+  void digestsThatBothCallsGiveMustAgree() throws IOException {
+    assertThat(digested("a", "x.y")).isEqualTo("committed");
+    assertThat(digested("a", "x.y")).isEqualTo("committed");
+    assertThat(digested("a", "x")).isEqualTo("committed");
+    assertThat(alone("a", "[[],[]]")).isEqualTo("committed");
+    assertThat(digested("a", "x.z")).isEqualTo("rejected");
+    assertThat(digested("a", "z")).isEqualTo("rejected");
+    assertThat(alone("b", "[[],[]]")).isEqualTo("committed");
+    assertThat(digested("b", "x.y")).isEqualTo("committed");
+    assertThat(digested("c", "x..y")).isEqualTo("rejected");
+    assertThat(identities).containsOnlyKeys("a", "b");
+  }
+
+  @Test
+  void aJarThatKnewNoDigestsHidesNoConflictOfItsSuccessor() throws IOException {
+    remembering.earlierCatalogues = List.of(OF_0_4_0);
+
+    assertThat(digested("a", "x")).isEqualTo("committed");
+    assertThat(digested("a", "y")).isEqualTo("rejected");
+  }
+
+  @Test
+  void theSetsOfACallThatAnEarlierJarLoggedAreGuessed() throws IOException {
+    remembering.earlierCatalogues = List.of(OF_0_4_0);
+    byte[] json = "[[\"ann\",\"bob\"],[1,900]]".getBytes(StandardCharsets.UTF_8);
+    UnorderedArrays sets = UnorderedArrays.at(Set.of("/1"));
+    identities.put("a", recordOf(OF_0_4_0.encode("Echo", null, "pay", json, 0, json.length, sets)));
+
+    assertThat(alone("a", "[['ann','bob'],[900,1]]")).isEqualTo("committed");
+    assertThat(alone("a", "[['bob','ann'],[1,900]]")).isEqualTo("rejected");
+  }
+
+  private String digested(String id, String digests) throws IOException {
+    String batch =
+        "[{'id':'%s','class':'Echo','method':'pay','args':[[],[]],'digests':'%s'}]"
+            .formatted(id, digests)
+            .replace('\'', '"');
+    return connect().ask(RawClient.post("/v1/batch", batch)).json().at("/0/status").asText();
   }
 
   private String described(String id, String description) throws IOException {

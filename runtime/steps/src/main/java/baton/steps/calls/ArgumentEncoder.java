@@ -62,6 +62,10 @@ final class ArgumentEncoder {
     } else {
       throw BadCall.malformed("the arguments must be a JSON array or object");
     }
+    if (CallBytes.hasCollection(encoder.out.array())
+        && endpoint.result().shapes.compiler.isAtLeast(CompilerRelease.V0_4_1)) {
+      RetryTerms.append(encoder.out);
+    }
     return encoder.out.toByteArray();
   }
 

@@ -3,6 +3,7 @@ package baton.steps.calls;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
+import baton.steps.bytes.SipHash;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +14,7 @@ import java.util.List;
  *
  * <pre>
  * call  = flags, signature, the target's key if there is one, a value for each parameter,
- *         perhaps DESCRIPTION text, and perhaps CALLER bytes
+ *         (TERMS text)*, perhaps DESCRIPTION text, and perhaps CALLER bytes
  * value = NULL | FALSE | TRUE | INTEGER signed | DECIMAL text | DOUBLE bits | STRING text
  *       | LIST value* END | SET value* END | MAP (value value)* END | OBJECT (STRING text value)* END
  * </pre>
@@ -25,6 +26,9 @@ public final class CallBytes {
   static final int HAS_TARGET = 1;
   static final int HAS_SET_OR_MAP = 2;
   static final int HAS_NEGATIVE_ZERO = 4;
+
+  /** It may have {@link RetryTerms}. No bit is free, and both uses only say to look further. */
+  static final int MAY_HAVE_TERMS = HAS_NEGATIVE_ZERO;
 
   /**
    * The calls of a jar of 0.3.0 have neither of these flags, so their identities stay as logged.
@@ -79,6 +83,7 @@ public final class CallBytes {
   static final int OBJECT = 11;
   static final int DESCRIPTION = 12;
   static final int CALLER = 13;
+  static final int TERMS = 14;
 
   private static final int DIGITS_OF_ANY_LONG = 18;
 
@@ -113,8 +118,16 @@ public final class CallBytes {
     }
   }
 
+  /**
+   * A keyed hash of the call's identity. The key is secret, or an attacker could use someone's ID
+   * first with a colliding call, and the victim would get that call's reply instead of a conflict.
+   */
+  public static long fingerprint(byte[] call, long secretKey) {
+    return SipHash.of(secretKey, ~secretKey, identity(call));
+  }
+
   /** Whether the call's identity depends on its {@link UnorderedArrays}. */
-  public static boolean hasCollection(byte[] call) {
+  static boolean hasCollection(byte[] call) {
     return call.length > 0 && (call[0] & HAS_COLLECTION) != 0;
   }
 
@@ -198,8 +211,23 @@ public final class CallBytes {
     return in;
   }
 
+  static ByteReader afterArguments(byte[] call) {
+    ByteReader in = atArguments(call);
+    while (hasArgument(in)) {
+      skipValue(in);
+    }
+    return in;
+  }
+
+  static void skipTerms(ByteReader in) {
+    while (in.skipIf(TERMS)) {
+      in.skipString();
+    }
+  }
+
   static boolean hasArgument(ByteReader in) {
     return in.hasMore()
+        && in.array()[in.position()] != TERMS
         && in.array()[in.position()] != DESCRIPTION
         && in.array()[in.position()] != CALLER;
   }
@@ -227,7 +255,7 @@ public final class CallBytes {
     return true;
   }
 
-  private static void copySorted(ByteReader in, ByteWriter out) {
+  static void copySorted(ByteReader in, ByteWriter out) {
     int start = in.position();
     if (in.skipIf(ENCODED_NEGATIVE_ZERO)) {
       out.writeByte(DOUBLE).writeLong(Double.doubleToLongBits(0.0));

@@ -62,10 +62,8 @@ public final class CallerBytes {
     if (!isIn(call)) {
       return null;
     }
-    ByteReader in = CallBytes.atArguments(call);
-    while (CallBytes.hasArgument(in)) {
-      CallBytes.skipValue(in);
-    }
+    ByteReader in = CallBytes.afterArguments(call);
+    CallBytes.skipTerms(in);
     if (in.skipIf(CallBytes.DESCRIPTION)) {
       in.skipString();
     }

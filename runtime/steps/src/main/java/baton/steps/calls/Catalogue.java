@@ -427,6 +427,18 @@ public final class Catalogue {
   }
 
   /**
+   * Adds a client's {@linkplain RetryTerms digests}, which may be null, to a call that has just
+   * been encoded. Earlier workers would store none, so their jars get none.
+   *
+   * @throws BadCall if they are malformed
+   */
+  public byte[] withDigests(byte[] call, String digests) {
+    return digests != null && shapes.compiler.isAtLeast(CompilerRelease.V0_4_1)
+        ? RetryTerms.withDigests(call, digests)
+        : call;
+  }
+
+  /**
    * Adds to a call that this catalogue has just encoded what its client says of the arguments.
    * Earlier workers would ignore that, so their jars get only what those knew.
    *

@@ -80,6 +80,7 @@ final class DescribedArguments extends Rebuilder {
     for (Member parameter : endpoint.parameters) {
       sources.add(next(parameter.shape()));
     }
+    CallBytes.skipTerms(in);
     in.skip(1);
     Description all = Description.parse(in.readString(), maxPartsOf(in.array()));
     // A client with older classes describes none of the optional parameters that were added since.

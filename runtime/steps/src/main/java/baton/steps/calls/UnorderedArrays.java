@@ -24,9 +24,10 @@ public interface UnorderedArrays {
   }
 
   /**
-   * What the first call under an ID may have said, if it came from another kind of client. A call
-   * that conflicts as it was sent is still a retry if it matches with some guess. Each bit of the
-   * number stands for the next array, and the last for all the rest. It serves for one reading.
+   * What the first call under an ID may have said, if it came from another kind of client and its
+   * jar, being older than 0.4.1, stored no {@link RetryTerms}. A call that conflicts as it was sent
+   * is still a retry if it matches with some guess. Each bit of the number stands for the next
+   * array, and the last for all the rest. It serves for one reading.
    */
   static UnorderedArrays guess(int number) {
     var bits = IntStream.iterate(1, bit -> Math.min(2 * bit, GUESSES / 2)).iterator();

@@ -173,7 +173,7 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
       long fingerprint = RequestRules.fingerprintOf(call, fingerprintKey);
       overlay.write(
           StateKey.ofRequest(call.requestId()),
-          RequestRules.recordOf(call, fingerprint, reply, new ByteWriter()));
+          RequestRules.recordOf(call, fingerprint, fingerprintKey, reply, new ByteWriter()));
     }
   }
 }

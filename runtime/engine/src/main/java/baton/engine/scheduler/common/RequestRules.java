@@ -13,7 +13,7 @@ import baton.engine.scheduler.wire.Need;
 import baton.engine.state.DatedIds;
 import baton.steps.Outcome;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.calls.InternalCall;
+import baton.steps.calls.CallBytes;
 
 /**
  * What a submission is answered, apart from running it. Each but a read has a <em>first key</em>,
@@ -48,13 +48,18 @@ public final class RequestRules {
   /** Zero for a submission that leaves no record. */
   public static long fingerprintOf(Submission submission, long fingerprintKey) {
     return submission instanceof Submission.Call call && !call.isRead()
-        ? RequestRecord.fingerprintOf(call.call(), fingerprintKey)
+        ? CallBytes.fingerprint(call.call(), fingerprintKey)
         : 0;
   }
 
   /** Returns null if the submission must run. {@code first} is the value of its first key. */
   public static SubmissionReply replyWithoutRun(
-      Submission submission, long fingerprint, byte[] first, Batch batch, long position) {
+      Submission submission,
+      long fingerprint,
+      long fingerprintKey,
+      byte[] first,
+      Batch batch,
+      long position) {
     boolean isAbsent = first == ValueSlot.ABSENT;
     if (submission instanceof Submission.Inspect) {
       return new SubmissionReply(
@@ -67,7 +72,7 @@ public final class RequestRules {
       return new SubmissionReply(Status.EXPIRED, position, rules.horizonMillis(), NO_BODY);
     } else if (!isAbsent) {
       RequestRecord record = RequestRecord.decode(first);
-      return call == null || record.fingerprint() == fingerprint
+      return call == null || record.isRetriedBy(call.call(), fingerprint, fingerprintKey)
           ? record.reply()
           : new SubmissionReply(Status.CONFLICT, position, batch.timeMillis(), NO_BODY);
     } else if (call == null || lacksDate(call, rules)) {
@@ -91,9 +96,12 @@ public final class RequestRules {
   }
 
   public static byte[] recordOf(
-      Submission.Call call, long fingerprint, SubmissionReply reply, ByteWriter scratch) {
-    byte[] internalCall = InternalCall.isInternal(call.call()) ? call.call() : null;
-    return new RequestRecord(fingerprint, reply, internalCall).encode(scratch);
+      Submission.Call call,
+      long fingerprint,
+      long fingerprintKey,
+      SubmissionReply reply,
+      ByteWriter scratch) {
+    return RequestRecord.of(call.call(), fingerprint, fingerprintKey, reply).encode(scratch);
   }
 
   /**

@@ -25,6 +25,7 @@ public final class HostEncoder {
   public record Output(List<Envelope> envelopes, List<BatchReport> reports) {}
 
   private final KeyTypes types;
+  private final long fingerprintKey;
   private final ActorOutbox outbox;
   final WorkLog work;
   private final EncoderPrefetcher prefetcher = new EncoderPrefetcher();
@@ -33,6 +34,7 @@ public final class HostEncoder {
 
   public HostEncoder(ActorContext context, int host) {
     types = context.types();
+    fingerprintKey = context.fingerprintKey();
     outbox = new ActorOutbox(context.topology(), host);
     work = new WorkLog(context, host, new StepExecutor(context.program(), host));
   }
@@ -91,7 +93,9 @@ public final class HostEncoder {
   private void sendHome(HostedSlot slot, Parcel parcel) {
     if (types.isRecord(slot.type) && slot.unsavedEpoch != HostedSlot.SAVED) {
       Submission.Call call = (Submission.Call) parcel.join.submission();
-      slot.load(RequestRules.recordOf(call, parcel.join.fingerprint(), parcel.reply, scratch));
+      slot.load(
+          RequestRules.recordOf(
+              call, parcel.join.fingerprint(), fingerprintKey, parcel.reply, scratch));
     }
     outbox.sendToOwner(
         slot.key, new ActorMessage.Returned(slot.handle, false, slot.used, work.takeUnsaved(slot)));

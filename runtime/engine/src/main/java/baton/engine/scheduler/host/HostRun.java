@@ -201,7 +201,12 @@ final class HostRun {
       }
       reply =
           RequestRules.replyWithoutRun(
-              submission, parcel.join.fingerprint(), executor.encode(first), batch.batch, position);
+              submission,
+              parcel.join.fingerprint(),
+              context.fingerprintKey(),
+              executor.encode(first),
+              batch.batch,
+              position);
     }
     Outcome outcome = null;
     if (reply == null) {
@@ -483,7 +488,9 @@ final class HostRun {
       record.setChanged(leavesRecord);
     }
     if (leavesRecord && record.residence != null) { // The encoder writes one that is luggage.
-      record.load(RequestRules.recordOf(call, parcel.join.fingerprint(), parcel.reply, scratch));
+      record.load(
+          RequestRules.recordOf(
+              call, parcel.join.fingerprint(), context.fingerprintKey(), parcel.reply, scratch));
     }
     stampAll(batch, record);
   }

@@ -543,6 +543,7 @@ public final class RequestOrigin {
           RequestRules.replyWithoutRun(
               request.submission(),
               request.fingerprint,
+              context.fingerprintKey(),
               luggage.getFirst().stored(),
               standing.batch,
               position);
@@ -601,7 +602,8 @@ public final class RequestOrigin {
             ? new WrittenVersion(
                 reply.position(),
                 standing.epoch,
-                RequestRules.recordOf(call, request.fingerprint, reply, scratch))
+                RequestRules.recordOf(
+                    call, request.fingerprint, context.fingerprintKey(), reply, scratch))
             : null;
     outbox.sendToOwner(
         id.key(), new ActorMessage.Returned(id.handle(), false, reply.position(), version));

@@ -37,6 +37,10 @@ final class BatchReader {
       new Refusal(Refusal.Kind.TOO_LARGE, "the arguments or the key are over 1 MB");
 
   private final Catalogue catalogue;
+
+  /** It decides whether digests count, or a reading by an earlier jar would hide a conflict. */
+  private final Catalogue running;
+
   private final HttpExchange exchange;
   private final JsonParser json;
   private final Utf8Offsets offsets;
@@ -45,11 +49,13 @@ final class BatchReader {
 
   private BatchReader(
       Catalogue catalogue,
+      Catalogue running,
       HttpExchange exchange,
       UnaryOperator<UnorderedArrays> unordered,
       byte[] text,
       JsonParser json) {
     this.catalogue = catalogue;
+    this.running = running;
     this.exchange = exchange;
     this.unordered = unordered;
     this.json = json;
@@ -60,20 +66,22 @@ final class BatchReader {
   /** Charges the calls to the exchange as it goes, since they may be larger than their JSON. */
   static List<CallEntry> read(
       Catalogue catalogue,
+      Catalogue running,
       HttpExchange exchange,
       UnaryOperator<UnorderedArrays> unordered,
       IntPredicate isWanted) {
     try {
-      return read(catalogue, exchange, unordered, isWanted, exchange.body());
+      return read(catalogue, running, exchange, unordered, isWanted, exchange.body());
     } catch (PastALimit _) {
       exchange.hold(exchange.bodyLength());
       byte[] outline = BatchOutline.of(exchange.body(), exchange.bodyLength());
-      return read(catalogue, exchange, unordered, isWanted, outline);
+      return read(catalogue, running, exchange, unordered, isWanted, outline);
     }
   }
 
   private static List<CallEntry> read(
       Catalogue catalogue,
+      Catalogue running,
       HttpExchange exchange,
       UnaryOperator<UnorderedArrays> unordered,
       IntPredicate isWanted,
@@ -84,7 +92,7 @@ final class BatchReader {
         exchange.bodyLength(),
         "the batch",
         json -> {
-          BatchReader reader = new BatchReader(catalogue, exchange, unordered, text, json);
+          BatchReader reader = new BatchReader(catalogue, running, exchange, unordered, text, json);
           try {
             return reader.entries(isWanted);
           } catch (JsonProcessingException e) {
@@ -140,6 +148,7 @@ final class BatchReader {
         case "unordered" -> unordered(draft);
         case "exact" -> exact(draft);
         case "description" -> draft.description = text(field, draft);
+        case "digests" -> draft.digests = text(field, draft);
         default -> json.skipChildren();
       }
     }
@@ -238,8 +247,8 @@ final class BatchReader {
     exchange.rights.requireCall(draft.className, draft.method);
     exchange.requireOpenToUser(catalogue, draft.className, draft.method);
     draft.unordered = unordered.apply(draft.unordered);
-    byte[] call =
-        draft.call != null && draft.unordered == UnorderedArrays.NONE ? draft.call : encode(draft);
+    boolean isEncoded = draft.call != null && draft.unordered == UnorderedArrays.NONE;
+    byte[] call = running.withDigests(isEncoded ? draft.call : encode(draft), draft.digests);
     if (draft.id == null && !catalogue.isRead(call)) {
       throw RequestIds.INVALID;
     }
@@ -276,6 +285,7 @@ final class BatchReader {
     UnorderedArrays unordered = UnorderedArrays.NONE;
     String exact;
     String description;
+    String digests;
     Refusal fault;
   }
 

@@ -5,8 +5,8 @@ import baton.server.http.exchange.DerivedIds;
 import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
 import baton.steps.calls.BadCall;
-import baton.steps.calls.CallBytes;
 import baton.steps.calls.Catalogue;
+import baton.steps.calls.RetryTerms;
 import baton.steps.calls.UnorderedArrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -68,6 +68,6 @@ record CallEntry(
 
   /** Whether the same code could yet find it to be a retry, after a refusal or a conflict. */
   boolean mayMatchWhenReread() {
-    return callIfTaken != null && (call == null || CallBytes.hasCollection(call.call()));
+    return callIfTaken != null && (call == null || RetryTerms.needsGuesses(call.call()));
   }
 }

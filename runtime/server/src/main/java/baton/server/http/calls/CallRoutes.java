@@ -157,11 +157,12 @@ public final class CallRoutes {
   public void batch(HttpExchange exchange) {
     exchange.id = null;
     requireRoom(exchange);
+    Catalogue running = runnableProgram().catalogue();
     run(
         exchange,
         () -> requireRoom(exchange), // It may have waited for a parser behind others.
         (catalogue, unordered, isWanted) ->
-            BatchReader.read(catalogue, exchange, unordered, isWanted),
+            BatchReader.read(catalogue, running, exchange, unordered, isWanted),
         entries -> new BatchAnswer(exchange, entries));
   }
 
@@ -170,7 +171,13 @@ public final class CallRoutes {
     exchange.id = null;
     Program program = runnableProgram();
     exchange.parse(
-        () -> BatchReader.read(program.catalogue(), exchange, UnaryOperator.identity(), _ -> true),
+        () ->
+            BatchReader.read(
+                program.catalogue(),
+                program.catalogue(),
+                exchange,
+                UnaryOperator.identity(),
+                _ -> true),
         entries -> {
           JsonWriter json = new JsonWriter().mark('[');
           for (int i = 0; i < entries.size(); i++) {

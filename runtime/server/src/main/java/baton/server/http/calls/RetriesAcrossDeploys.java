@@ -6,8 +6,8 @@ import baton.server.http.backend.Backend;
 import baton.server.http.backend.CallGroup;
 import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
-import baton.steps.calls.CallBytes;
 import baton.steps.calls.Catalogue;
+import baton.steps.calls.RetryTerms;
 import baton.steps.calls.UnorderedArrays;
 import baton.steps.program.Program;
 import java.nio.ByteBuffer;
@@ -28,7 +28,8 @@ import java.util.function.UnaryOperator;
  * here runs a workflow, or uses up a free ID.
  *
  * <p>Two kinds of retry need that even without a deploy: one whose ID only an earlier release took,
- * and one that names other {@link UnorderedArrays} than its first call did.
+ * and one that names other {@link UnorderedArrays} than its first call did, whose jar stored no
+ * {@link RetryTerms}.
  *
  * <p>The same goes for a read whose workflow was once logged, since it may have a stored reply.
  *
@@ -173,7 +174,7 @@ final class RetriesAcrossDeploys {
       rereadings.addAll(asSent);
       List<Integer> withCollections =
           asSent.stream()
-              .filter(each -> CallBytes.hasCollection(each.call().call()))
+              .filter(each -> RetryTerms.needsGuesses(each.call().call()))
               .map(Rereading::index)
               .toList();
       rereadings.addAll(withEachGuess(withCollections, catalogue, reader));
