@@ -182,10 +182,15 @@ public final class Compatibility {
         new MigrationHistory(
             present.resource(MigrationHistory.RESOURCE), presentVersion, nextVersion);
     added.put(MigrationHistory.RESOURCE, history.toBytes());
+    byte[] code = unpacked.with(added);
     // An outdated jar cannot come back in any case, and cannot be reviewed as the next version.
     List<String> warnings =
         obstacles.isEmpty() && !present.isOfEarlierCompiler()
-            ? metered(next, () -> Reversibility.warnings(presentVersion, nextVersion, storedKinds))
+            ? metered(
+                next,
+                () ->
+                    Reversibility.warnings(
+                        presentVersion, presentJar, nextVersion, code, storedKinds))
             : List.of();
     List<String> refusals =
         Stream.of(
@@ -212,7 +217,7 @@ public final class Compatibility {
         refusals.isEmpty() && isEdited(present, compiled) && !present.isOutdated()
             ? misplacedKeys(present, new JarLoader(unpacked, added), storedKinds).obstacles(consent)
             : refusals,
-        unpacked.with(added),
+        code,
         search,
         Stream.concat(warnings.stream(), runs.endedVersions().stream()).toList(),
         next.catalogue().effectNames());

@@ -44,12 +44,12 @@ class TrailingSearchTest {
   private Snapshot latest = Snapshot.first(1, 0, Partitioner.UNKEYED);
 
   @Test
-  void manySmallDeltasAreReadInOrderWithFewCalls() {
+  void manySmallDeltasAreReadLatestFirstWithFewCalls() {
     IntStream.range(0, 1_000).forEach(_ -> addDelta(100));
 
     assertThat(allowsSwitch()).isTrue();
     assertThat(searchedKeys)
-        .isEqualTo(IntStream.range(0, 1_000).mapToObj(Integer::toString).toList());
+        .isEqualTo(IntStream.range(0, 1_000).mapToObj(Integer::toString).toList().reversed());
     assertThat(readCount).isLessThan(50);
   }
 

@@ -15,7 +15,6 @@ import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -107,15 +106,12 @@ public final class KeptRuns {
   private void link(byte[] presentJar, byte[] newJar, List<Class<?>> classes) {
     needed = classes;
     SortedMap<String, Integer> names = new TreeMap<>();
-    classes.forEach(type -> names.put(type.getName(), newestMigrationBefore(type)));
+    classes.forEach(
+        type -> names.put(type.getName(), newestMigrationBefore(type, present.codecs())));
     linked =
         classes.isEmpty()
             ? new RunLinker.Linked(newJar, List.of())
-            : ServiceLoader.load(RunLinker.class, RunLinker.class.getClassLoader())
-                .findFirst()
-                .orElseThrow(
-                    () -> new IllegalStateException("Baton's compiler is not on the class path."))
-                .link(presentJar, newJar, names, changes, consent);
+            : RunLinker.find().link(presentJar, newJar, names, changes, consent);
     if (!classes.isEmpty() && linked.jar() != null) {
       next = new JarLoader(linked.jar());
     }
@@ -125,8 +121,8 @@ public final class KeptRuns {
    * A migration is only for code that was first deployed before it. Otherwise one that is deleted,
    * and comes back with an earlier jar, would be applied to the runs that began after it.
    */
-  private int newestMigrationBefore(Class<?> type) {
-    List<String> deployed = present.codecs().dictionary().classNames();
+  static int newestMigrationBefore(Class<?> type, CodecTable version) {
+    List<String> deployed = version.dictionary().classNames();
     return deployed.subList(0, deployed.indexOf(type.getName()) + 1).stream()
         .flatMap(name -> WaitName.ofClass(name).stream())
         .filter(
@@ -287,7 +283,7 @@ public final class KeptRuns {
         if (isDroppedByFlag(type)) {
           sentences.add(
               "Drops the wait %s, and cancels every run that is stored there.".formatted(wait));
-        } else if (isMovedBy(reviewed, type)) {
+        } else if (isMovedBy(reviewed, type) && !HiddenRun.isMovedWait(type)) {
           sentences.add(
               "Moves the runs at %s from version %s to the new code.".formatted(wait, version));
         } else if (missing.contains(type) && !isAbsent(type)) {

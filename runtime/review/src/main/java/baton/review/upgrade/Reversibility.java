@@ -2,6 +2,8 @@ package baton.review.upgrade;
 
 import baton.Effect;
 import baton.Entity;
+import baton.Renamed;
+import baton.abi.CompiledWait;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
 import baton.steps.calls.HiddenIndex;
@@ -16,6 +18,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -32,8 +36,13 @@ public final class Reversibility {
     this.next = next;
   }
 
-  /** Empty if the present version could come back at any time, and lose nothing. */
-  public static List<String> warnings(Version present, Version next, BitSet storedKinds) {
+  /**
+   * Empty if the present version could come back at any time, and lose nothing.
+   *
+   * @param nextJar has the kept code
+   */
+  public static List<String> warnings(
+      Version present, byte[] presentJar, Version next, byte[] nextJar, BitSet storedKinds) {
     Reversibility review = new Reversibility(present, next);
     BitSet storable = review.storableKinds();
     storable.or(storedKinds);
@@ -42,6 +51,9 @@ public final class Reversibility {
     review.add(
         "This cannot be undone once the new code has stored the following. The way back would be refused:",
         review.refusals(storable).stream().filter(each -> !certain.contains(each)).toList());
+    review.add(
+        "This cannot be undone once a run waits in the new code. The way back would be refused:",
+        review.refusalsToKeep(nextJar, presentJar));
     review.add(
         "This cannot be undone without losing the values of:", lostFields(next, present, storable));
     review.add(
@@ -57,16 +69,42 @@ public final class Reversibility {
     }
   }
 
-  /** An obstacle's first sentence is its reason. The rest is advice for whoever meets it. */
   private List<String> refusals(BitSet kinds) {
-    return new Upgrade(next, present, kinds)
-        .obstacles().stream().map(obstacle -> obstacle.split("(?<=\\.) ", 2)[0]).toList();
+    Upgrade back = new Upgrade(next, present, kinds);
+    return reasonsIn(
+        Stream.of(
+                back.obstacles(),
+                MoveNumbers.obstacles(next, present),
+                back.hashChanges(AcceptedLosses.NONE).obstacles(),
+                back.obstaclesToSearches(AcceptedLosses.NONE),
+                back.obstaclesToWalks(AcceptedLosses.NONE))
+            .flatMap(List::stream));
+  }
+
+  /** As if a run waited at each wait that only the next version has. */
+  private List<String> refusalsToKeep(byte[] nextJar, byte[] presentJar) {
+    ClassMapping back = new ClassMapping(next.codecs(), present.codecs());
+    SortedMap<String, Integer> waits = new TreeMap<>();
+    next.codecs().classes().stream()
+        .filter(type -> StoredWaits.isWait(type) && back.successor(type) == null)
+        .filter(type -> !type.getAnnotation(CompiledWait.class).isKept())
+        .forEach(
+            type -> waits.put(type.getName(), KeptRuns.newestMigrationBefore(type, next.codecs())));
+    return waits.isEmpty()
+        ? List.of()
+        : reasonsIn(RunLinker.find().obstaclesTo(nextJar, presentJar, waits).stream());
+  }
+
+  /** An obstacle's first sentence is its reason. The rest is advice for whoever meets it. */
+  private static List<String> reasonsIn(Stream<String> obstacles) {
+    return obstacles.map(obstacle -> obstacle.split("(?<=\\.) ", 2)[0]).toList();
   }
 
   /** The stored fields that a deploy from one version to the other drops. */
   private static List<String> lostFields(Version from, Version to, BitSet kinds) {
     ClassMapping mapping = new ClassMapping(from.codecs(), to.codecs());
     CodeChanges codeChanges = new CodeChanges(mapping, from.code(), to.code());
+    KotlinChanges kotlin = new KotlinChanges(mapping, from.kotlin(), to.kotlin());
     StoredTypes stored = new StoredTypes(from.codecs(), kinds);
     List<String> fields = new ArrayList<>();
     for (Class<?> type : stored.classes()) {
@@ -79,10 +117,21 @@ public final class Reversibility {
         had.keySet().stream()
             .filter(name -> !from.fieldUses().isUnreadOuter(had.get(name)))
             .filter(name -> !known.contains(name) && !HiddenMembers.isField(name))
-            .forEach(name -> fields.add(DeployChanges.nameFor(type, name)));
+            .filter(name -> !new ClassMigration(type, kotlin).takes(name))
+            .forEach(name -> fields.add(describeLoss(type, name, known)));
       }
     }
     return fields;
+  }
+
+  private static String describeLoss(Class<?> type, String name, Set<String> otherNames) {
+    Renamed mark = StoredClasses.fieldsOf(type).get(name).getAnnotation(Renamed.class);
+    return DeployChanges.nameFor(type, name)
+        + StoredClasses.oldNames(mark).stream()
+            .filter(otherNames::contains)
+            .findFirst()
+            .map(old -> ", unless %s comes back with @Renamed(\"%s\")".formatted(old, name))
+            .orElse("");
   }
 
   /** Leaves out what fits no field, such as most results and lambdas, whose edits are harmless. */
@@ -98,11 +147,15 @@ public final class Reversibility {
                   all.constants().get(name) instanceof Object constant
                       ? constant.getClass()
                       : all.classNames().get(name);
+              boolean isValue =
+                  all.constants().containsKey(name)
+                      ? !name.contains(".$")
+                      : type != null && (type.isEnum() || next.codecs().canStore(type));
               kinds.set(
                   kind,
                   next.comparators().include(name)
                       || (type != null && isNewEffect(type))
-                      || (type != null
+                      || (isValue
                           && Stream.of(type, makerOf(type))
                               .flatMap(each -> SubtypeIndex.supertypesOf(each).stream())
                               .anyMatch(declared::contains)));

@@ -1,6 +1,7 @@
 package baton.review.upgrade;
 
 import java.util.List;
+import java.util.ServiceLoader;
 import java.util.SortedMap;
 
 /**
@@ -26,4 +27,14 @@ public interface RunLinker {
       SortedMap<String, Integer> storedClasses,
       List<MeaningChange> changes,
       AcceptedLosses consent);
+
+  /** The obstacles that {@link #link} would meet before it compiles, if no flag were given. */
+  List<String> obstaclesTo(
+      byte[] presentJar, byte[] nextJar, SortedMap<String, Integer> storedClasses);
+
+  static RunLinker find() {
+    return ServiceLoader.load(RunLinker.class, RunLinker.class.getClassLoader())
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("Baton's compiler is not on the class path."));
+  }
 }

@@ -62,6 +62,29 @@ public final class Linker implements RunLinker {
       SortedMap<String, Integer> storedClasses,
       List<MeaningChange> changes,
       AcceptedLosses consent) {
+    return link(presentJar, nextJar, storedClasses, changes, consent, /* compiles= */ true);
+  }
+
+  @Override
+  public List<String> obstaclesTo(
+      byte[] presentJar, byte[] nextJar, SortedMap<String, Integer> storedClasses) {
+    return link(
+            presentJar,
+            nextJar,
+            storedClasses,
+            List.of(),
+            AcceptedLosses.NONE,
+            /* compiles= */ false)
+        .obstacles();
+  }
+
+  private static Linked link(
+      byte[] presentJar,
+      byte[] nextJar,
+      SortedMap<String, Integer> storedClasses,
+      List<MeaningChange> changes,
+      AcceptedLosses consent,
+      boolean compiles) {
     JarLoader present = new JarLoader(presentJar);
     ClassPath presentInput = inputOf(presentJar);
     // A jar carries only the classes of its dependencies that it uses, and kept code may use
@@ -95,6 +118,8 @@ public final class Linker implements RunLinker {
     Trial trial = trial(next, versions);
     if (!trial.hasPassed()) {
       return new Linked(null, obstacles(trial, next, versions, unlinked, deployed));
+    } else if (!compiles) {
+      return new Linked(nextJar, List.of());
     }
     try {
       byte[] jar =

@@ -120,8 +120,7 @@ class MigratedIdentitiesTest {
   @ValueSource(
       strings = {
         "«long seats = 5;¦long seats = 5; String note;¦String note; Quota quota, other; @Migration(2) void migrate(long seats) { quota = new Quota(seats); other = new Quota(seats); } Quota quota() { return quota; } Quota other() { return other; }»",
-        "Seats most = new Seats(«5¦5¦5, null»), rest = new Seats(«6¦6¦6, null»); «¦Note first = new Note(1);» record Note(int n) {} record Seats(long n«¦¦, Quota quota») { «¦¦@Migration(2) Seats(long n) { this(n, new Quota(n)); }» } «¦¦Quota quota() { return most.quota(); } Quota other() { return rest.quota(); }»",
-        "«¦Quota first = new Quota(1);¦@Renamed(\"first\") Quota quota = new Quota(1); Quota other; @Migration(2) void migrate() { other = new Quota(1); } Quota quota() { return quota; } Quota other() { return other; }» int n;"
+        "Seats most = new Seats(«5¦5¦5, null»), rest = new Seats(«6¦6¦6, null»); «¦Note first = new Note(1);» record Note(int n) {} record Seats(long n«¦¦, Quota quota») { «¦¦@Migration(2) Seats(long n) { this(n, new Quota(n)); }» } «¦¦Quota quota() { return most.quota(); } Quota other() { return rest.quota(); }»"
       })
   void copiesOfASharedObjectThatDifferentReleasesStoredGetTheSameParts(String members) {
     begin(PLANS + "final class Plan { " + members + " }");
@@ -132,6 +131,27 @@ class MigratedIdentitiesTest {
 
     assertThat(deploys.read("isOne", "[\"a\", \"b\"]")).isEqualTo("true");
     assertThat(deploys.read("isOther", "[\"a\", \"b\"]")).isEqualTo("false");
+  }
+
+  @Test
+  void soDoThoseOfAnInitialValueWhoseFieldWasRenamed() {
+    begin(
+        PLANS.replace("«¦¦", "«¦¦¦")
+            + """
+            final class Plan {
+              int seats;
+              «¦Quota first = new Quota(1);¦@Renamed("first") Quota quota = new Quota(1);»
+              «¦¦¦@Migration(2) void migrate() { seats = 1; } Quota quota() { return quota; } Quota other() { return null; }»
+            }
+            """);
+    deploys.write("open", "[]");
+    assertThat(deploy(1)).isEmpty();
+    deploys.write("touch", "[\"a\"]");
+    assertThat(deploy(2)).isEmpty();
+
+    assertThat(deploy(3)).isEmpty();
+
+    assertThat(deploys.read("isOne", "[\"a\", \"b\"]")).isEqualTo("true");
   }
 
   @ParameterizedTest

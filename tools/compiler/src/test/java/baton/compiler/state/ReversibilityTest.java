@@ -92,6 +92,55 @@ class ReversibilityTest {
   }
 
   @Test
+  void aFieldThatAMigrationTakesIsNotLost() {
+    assertThat(
+            warningsOf(
+                "int cents;",
+                "long mills; @Migration(2) void up(int cents) { mills = 10L * cents; }"))
+        .contains("Order is stored at version 2")
+        .doesNotContain("No later deploy");
+  }
+
+  @Test
+  void aRenamedFieldNeedsOnlyItsNameOnTheWayBack() {
+    assertThat(warningsOf("int cents", "@Renamed(\"cents\") int price"))
+        .contains("unless cents comes back with @Renamed(\"price\")");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          «¦bonus();»    ~ «¦void bonus() { n++; }»                                           ~ true
+          «¦n++;»        ~ ''                                                                 ~ false
+          «¦n++;»        ~ «@Migration(value = 2, from = "go", to = "go") void move() {}¦»    ~ true
+          """)
+  void theWarningComesJustIfTheWayBackIsRefusedOnceARunWaits(
+      String body, String members, boolean isRefused) {
+    String source =
+        """
+        public class Main { @Workflow public static void begin(String key) { new Job(key).start(); } }
+        class Job extends Run<String> {
+          int n;
+          Job(String key) { super(key); }
+          protected String run() { await("go", () -> n > 0); %s return ""; }
+          %s
+        }
+        """
+            .formatted(body, members);
+    Deploys deploys = new Deploys(Releases.of(source, 0));
+    deploys.write("begin", "[\"a\"]");
+    assertThat(deploys.deploy(Releases.of(source, 1))).isEmpty();
+    String warnings = String.join("\n", deploys.lastReview().warnings());
+    deploys.write("begin", "[\"b\"]");
+
+    assertThat(warnings.contains("This cannot be undone")).isEqualTo(isRefused);
+
+    assertThat(deploys.deploy(Releases.of(source, 0)).isEmpty()).isEqualTo(!isRefused);
+  }
+
+  @Test
   void aDropIsForGood() {
     assertThat(warningsOf("int cents;", "", "Order.cents"))
         .containsSubsequence("This cannot be undone", "Order.cents");

@@ -63,7 +63,7 @@ final class Reviewer {
   private long searchedThrough;
 
   /** Null unless a search is under way. */
-  private StateSearch.Pass pass;
+  private SearchPass pass;
 
   /** Null until a review asks for it. */
   private KindsInUse kindsInUse;
@@ -239,7 +239,7 @@ final class Reviewer {
   }
 
   /** A search goes on only with the code that it began with, whose values it has kept. */
-  private StateSearch.Pass newPass(byte[] presentBytes, byte[] reviewed, Snapshot latest) {
+  private SearchPass newPass(byte[] presentBytes, byte[] reviewed, Snapshot latest) {
     if (Arrays.equals(reviewed, searchedCode) && searchedThrough >= latest.oldestKeptNumber()) {
       return search.between(searchedThrough, latest);
     }

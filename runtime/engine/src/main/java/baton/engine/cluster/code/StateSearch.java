@@ -1,24 +1,13 @@
 package baton.engine.cluster.code;
 
 import baton.engine.cluster.control.Snapshot;
-import baton.engine.cluster.format.BlobRef;
-import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Log;
-import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.cluster.storage.StateIndexes;
-import baton.engine.cluster.storage.TransferSteps;
-import baton.engine.state.Change;
-import baton.engine.state.StateKey;
 import baton.review.upgrade.SearchPlan;
 import baton.review.upgrade.StateTrial;
 import baton.steps.program.Program;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -37,7 +26,6 @@ public final class StateSearch {
   static final int DELTAS_ALWAYS_READ_AT_SWITCH = 4;
 
   static final int STEP_BYTES = 1 << 20;
-  private static final int MAX_OBSTACLES = 10_000;
 
   private final Log log;
 
@@ -50,13 +38,13 @@ public final class StateSearch {
   }
 
   /** Over the whole state of that snapshot. */
-  Pass through(Snapshot snapshot) {
-    return new Pass(StateIndexes.partsOf(log, snapshot));
+  SearchPass through(Snapshot snapshot) {
+    return new SearchPass(log, check, StateIndexes.partsOf(log, snapshot));
   }
 
   /** Over what was written between those two snapshots. */
-  Pass between(long number, Snapshot last) {
-    return new Pass(StateIndexes.deltaPartsAfter(log, number, last));
+  SearchPass between(long number, Snapshot last) {
+    return new SearchPass(log, check, StateIndexes.deltaPartsAfter(log, number, last));
   }
 
   /** Whether what was written between those two snapshots holds none. */
@@ -70,51 +58,6 @@ public final class StateSearch {
     boolean isShort =
         last.number() - searchedThrough <= DELTAS_ALWAYS_READ_AT_SWITCH
             || parts.stream().mapToLong(SnapshotPart::plainBytes).sum() <= MAX_BYTES_AT_SWITCH;
-    return isShort && new Pass(parts).findsNone();
-  }
-
-  /** Only an entity's last form counts, unless there are too many to keep track of. */
-  final class Pass {
-    private final Map<String, String> obstacles = new LinkedHashMap<>();
-    private final Deque<List<SnapshotPart>> steps;
-
-    private Pass(List<SnapshotPart> parts) {
-      steps = new ArrayDeque<>(TransferSteps.of(parts, SnapshotPart::plainBytes, STEP_BYTES));
-    }
-
-    /** False once it has ended. If the log fails, the next call takes the same step again. */
-    boolean advance() {
-      if (steps.isEmpty() || obstacles.size() >= MAX_OBSTACLES) {
-        return false;
-      }
-      List<BlobRef> chunks = steps.element().stream().map(SnapshotPart::blobRef).toList();
-      Blobs.read(log, chunks).forEach(chunk -> Chunk.decode(chunk).forEach(this::note));
-      steps.remove();
-      return true;
-    }
-
-    Optional<String> obstacle() {
-      return obstacles.values().stream().findFirst();
-    }
-
-    private boolean findsNone() {
-      while (advance()) {
-        // Each step notes what it finds.
-      }
-      return obstacles.isEmpty();
-    }
-
-    private void note(Change change) {
-      StateKey name = StateKey.decode(change.key());
-      if (name.isEntity()) {
-        String entity = name.typeName() + "/" + name.key();
-        obstacles.remove(entity);
-        if (!change.isDeletion()) {
-          check
-              .obstacleIn(name.typeName(), name.key(), change.value())
-              .ifPresent(why -> obstacles.put(entity, why));
-        }
-      }
-    }
+    return isShort && new SearchPass(log, check, parts).findsNone();
   }
 }
