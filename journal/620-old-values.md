@@ -30,7 +30,7 @@ A version that 0.4.0 kept starts with an empty history. Its class files would sh
 ## Wrong guesses
 
 - Only the fields of the migration mattered to kept code. But `owed = 25; settle();` hands a literal on through a field that nobody had reason to migrate, and the old search had refused that.
-- Any other digest under an old number could be refused. But a record's old migration must be edited when a later one adds a component, or it does not compile. So one that stays in place under its heading may change in a deploy that changes its class's fields.
+- Any other digest under an old number could be refused. But a record's old migration must be edited when a later one adds a component, or it does not compile. So one that stays in place under its heading may change in a deploy that changes a field which it uses, and a constructor also beside a later migration. Any change to the class's fields was too wide an excuse, since it let a new body in beside a new field.
 - An effect without `onAnswer` holds old values too. But no code sees them again, since its body is fixed when it is sent.
 
 ## Left open

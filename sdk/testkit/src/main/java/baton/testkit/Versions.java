@@ -6,6 +6,7 @@ import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.Review;
 import baton.review.upgrade.StateTrial;
 import baton.review.upgrade.StoredFormCheck;
+import baton.steps.Limits;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
 import java.util.ArrayList;
@@ -69,7 +70,8 @@ final class Versions {
 
   private static Optional<String> obstacleIn(
       Map<EntityName, byte[]> state, Program present, Program next) {
-    Program.StateCheck trial = new StateTrial(next, () -> new StoredFormCheck(present, next));
+    Program.StateCheck trial =
+        new StateTrial(next, () -> new StoredFormCheck(present, next, Limits.DEFAULT));
     return state.keySet().stream()
         .sorted(Comparator.comparing(EntityName::toString))
         .flatMap(name -> trial.obstacleIn(name.type().name(), name.key(), state.get(name)).stream())

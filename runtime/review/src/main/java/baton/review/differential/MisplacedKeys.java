@@ -6,6 +6,7 @@ import baton.review.differential.ScratchHost.Result;
 import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.StoredFormCheck;
 import baton.review.upgrade.StoredPaths;
+import baton.steps.Limits;
 import baton.steps.UnreadableState;
 import baton.steps.calls.Endpoint;
 import baton.steps.program.Program;
@@ -240,7 +241,7 @@ public final class MisplacedKeys {
   }
 
   private boolean passesKeyCheck(Map<EntityName, byte[]> state) {
-    Program.StateCheck check = new StoredFormCheck(oldProgram, nextProgram);
+    Program.StateCheck check = new StoredFormCheck(oldProgram, nextProgram, Limits.DEFAULT);
     return state.keySet().stream()
         .filter(name -> paths.covers(name.type()))
         .allMatch(name -> check.obstacleIn(name.type(), name.key(), state.get(name)).isEmpty());

@@ -2,7 +2,6 @@ package baton.review.upgrade;
 
 import baton.abi.run.Sandbox;
 import baton.review.upgrade.CodeGraph.Ref;
-import baton.steps.Limits;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
@@ -32,13 +31,13 @@ public record LargeInitialValues(List<Added> fields) {
   /**
    * The obstacle, as a sentence, if there is one. Ask before the next version decodes the state.
    */
-  public Optional<String> obstacleIn(Sandbox old, String typeName, String key, byte[] state) {
+  public Optional<String> obstacleIn(
+      Sandbox old, int limit, String typeName, String key, byte[] state) {
     if (fields.isEmpty()) {
       return Optional.empty();
     }
     Collection<Object> values = old.valuesIn(typeName, key, state).values();
-    // An entity that is past the default already shows that the limit has been raised.
-    long limit = Limits.DEFAULT.valueBytes();
+    // An entity is past the limit already if that has been lowered.
     long room = state.length > limit ? limit : limit - state.length;
     long bytes = 0;
     for (Added field : fields) {

@@ -1,9 +1,11 @@
 package baton.review.upgrade;
 
+import baton.abi.codec.CompiledMigration;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -67,23 +69,35 @@ public final class MigrationHistory {
     return obstacles;
   }
 
-  /** One that is left in place must follow its class's fields, or it would not compile. */
   private boolean isKnown(DeclaredMigration migration, Class<?> type, Class<?> successor) {
     return deployed.contains(
             new Deployed(migration.className(), migration.number(), migration.digest()))
-        || (!fieldsOf(type).equals(fieldsOf(successor))
-            && present.migrations().stream()
-                .anyMatch(
-                    each ->
-                        each.className().equals(type.getName())
-                            && each.number() == migration.number()
-                            && each.heading().equals(migration.heading())));
+        || present.migrations().stream()
+            .anyMatch(
+                each ->
+                    each.className().equals(type.getName())
+                        && each.number() == migration.number()
+                        && each.heading().equals(migration.heading())
+                        && mustBeAdapted(each, type, successor));
   }
 
-  private static List<String> fieldsOf(Class<?> type) {
+  /**
+   * One that is left in place no longer compiles once a field that it uses has changed. Nor does a
+   * constructor once a later migration has changed what it must pass on.
+   */
+  private static boolean mustBeAdapted(DeclaredMigration was, Class<?> type, Class<?> successor) {
+    List<String> remaining =
+        StoredClasses.fieldsOf(successor).values().stream().map(MigrationHistory::textOf).toList();
     return StoredClasses.fieldsOf(type).values().stream()
-        .map(field -> field.getName() + " " + field.getType().getName())
-        .toList();
+            .anyMatch(
+                field ->
+                    was.fields().contains(field.getName()) && !remaining.contains(textOf(field)))
+        || (was.heading().startsWith(CompiledMigration.CONSTRUCTOR)
+            && StoredClasses.versionOf(successor) > StoredClasses.versionOf(type));
+  }
+
+  private static String textOf(Field field) {
+    return field.getType().getName() + " " + field.getName();
   }
 
   private static String describe(DeclaredMigration migration, Class<?> successor, int version) {

@@ -5,17 +5,21 @@ import baton.abi.run.MigrationFailed;
 import baton.abi.run.Sandbox;
 import java.util.Optional;
 
-/** Runs a deploy's migrations on one stored form, exactly as its first use would. */
-final class MigrationTrial {
-  private MigrationTrial() {}
-
+/**
+ * Runs a deploy's migrations on one stored form, exactly as its first use would. Their own limits
+ * are fixed, so the result is also held against the size that the cluster allows.
+ */
+record MigrationTrial(Sandbox was, Sandbox now, int valueBytes) {
   /** The obstacle, as a sentence, if there is one. */
-  static Optional<String> obstacleIn(Sandbox next, String typeName, String key, byte[] state) {
+  Optional<String> obstacleIn(String typeName, String key, byte[] state) {
     try {
-      if (next.codecs().dictionary().hasMigrations()) {
-        var _ = next.collectionsIn(typeName, key, state);
-      }
-      return Optional.empty();
+      long sizeBytes =
+          now.codecs().dictionary().hasMigrations() ? now.sizeOf(typeName, key, state) : 0;
+      return sizeBytes > valueBytes && was.sizeOf(typeName, key, state) <= valueBytes
+          ? Optional.of(
+              "%s/%s would have %d bytes once it is migrated, and valueBytes is %d. Raise that setting, or make the entity smaller first."
+                  .formatted(typeName, key, sizeBytes, valueBytes))
+          : Optional.empty();
     } catch (MigrationFailed failure) {
       return Optional.of(
           "%s/%s cannot be migrated: %s. Mend the migration, or change that entity first."

@@ -4,6 +4,7 @@ import baton.abi.codec.SupersededForm;
 import baton.abi.jar.Jars;
 import baton.abi.run.CompiledProgram;
 import baton.abi.run.Sandbox;
+import baton.steps.Limits;
 import baton.steps.program.Program;
 import java.util.Optional;
 
@@ -14,14 +15,16 @@ import java.util.Optional;
 public final class StoredFormCheck implements Program.StateCheck {
   private final Sandbox was;
   private final Sandbox now;
+  private final int valueBytes;
   private final KeyCheck keys;
   private final EndedCaches caches;
   private final IdentityChanges identities;
   private final MigratedCopies copies;
   private final LargeInitialValues large;
 
-  /** The next program is the one that a review gave. */
-  public StoredFormCheck(Program present, Program next) {
+  /** The next program is the one that a review gave, and the limits are the cluster's. */
+  public StoredFormCheck(Program present, Program next, Limits limits) {
+    valueBytes = limits.valueBytes();
     was = ((CompiledProgram) present).newSandbox();
     now = ((CompiledProgram) next).newSandbox();
     SearchPlan plan = SearchPlan.fromBytes(next.resource(SearchPlan.RESOURCE));
@@ -45,8 +48,8 @@ public final class StoredFormCheck implements Program.StateCheck {
 
   private Optional<String> firstObstacleIn(String typeName, String key, byte[] state) {
     return large
-        .obstacleIn(was, typeName, key, state)
-        .or(() -> MigrationTrial.obstacleIn(now, typeName, key, state))
+        .obstacleIn(was, valueBytes, typeName, key, state)
+        .or(() -> new MigrationTrial(was, now, valueBytes).obstacleIn(typeName, key, state))
         .or(() -> keys.obstacleIn(typeName, key, state))
         .or(() -> caches.obstacleIn(was, now, typeName, key, state))
         .or(() -> identities.obstacleIn(now, typeName, key, state))

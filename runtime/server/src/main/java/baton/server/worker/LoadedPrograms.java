@@ -8,6 +8,7 @@ import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.LastDeploy;
 import baton.review.upgrade.Review;
 import baton.review.upgrade.StoredFormCheck;
+import baton.steps.Limits;
 import baton.steps.program.Program;
 import java.util.BitSet;
 import java.util.List;
@@ -17,9 +18,15 @@ import java.util.function.Supplier;
 
 /** Loads compiled applications into this process. */
 class LoadedPrograms implements ProgramLoader {
+  private final Limits limits;
+
+  LoadedPrograms(Limits limits) {
+    this.limits = limits;
+  }
+
   /** Gives that program for any code. */
   static ProgramLoader always(Program program) {
-    return new LoadedPrograms() {
+    return new LoadedPrograms(Limits.DEFAULT) {
       @Override
       public Program load(byte[] code) {
         return program;
@@ -74,6 +81,6 @@ class LoadedPrograms implements ProgramLoader {
 
   @Override
   public Program.StateCheck newKeyCheck(Program present, Program next) {
-    return new StoredFormCheck(present, next);
+    return new StoredFormCheck(present, next, limits);
   }
 }

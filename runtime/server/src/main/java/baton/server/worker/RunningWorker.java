@@ -140,7 +140,14 @@ public final class RunningWorker {
       int expectedCount = parts.settings().membership().expectedWorkers();
       kafka.countWorkersWith(() -> Math.max(expectedCount, engine.members().size()));
     }
-    return withPeers(engine, name, zone, identity, drainTime, parts, new LoadedPrograms());
+    return withPeers(
+        engine,
+        name,
+        zone,
+        identity,
+        drainTime,
+        parts,
+        new LoadedPrograms(parts.settings().limits()));
   }
 
   /**
@@ -192,7 +199,7 @@ public final class RunningWorker {
         engine,
         self,
         parts,
-        new LoadedPrograms(),
+        new LoadedPrograms(parts.settings().limits()),
         Duration.ZERO,
         (address, _) -> engine.post(worker -> worker.refused(address)),
         new TraceContexts(self, engine::members, (_, _) -> {}),

@@ -3,6 +3,7 @@ package baton.abi.run;
 import baton.Entity;
 import baton.abi.EntityType;
 import baton.abi.codec.CodecTable;
+import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.KindCensus;
 import baton.abi.values.Context;
 import baton.steps.Limits;
@@ -54,6 +55,11 @@ final class ProgramSandbox implements Sandbox {
       String typeName, String key, byte[] state, Consumer<Object> viewer) {
     KindCensus census = KindCensus.withValues(viewer);
     return decode(typeName, key, state, census, _ -> census.liveValues());
+  }
+
+  @Override
+  public long sizeOf(String typeName, String key, byte[] state) {
+    return decode(typeName, key, state, null, entity -> ((CompiledEntity) entity).batonSizeBound);
   }
 
   private <T> T decode(

@@ -31,6 +31,9 @@ public interface Sandbox {
   /** Likewise. The viewer sees each object with an identity that is stored, and not made anew. */
   Map<String, Object> valuesIn(String typeName, String key, byte[] state, Consumer<Object> viewer);
 
+  /** Decodes an entity, and gives the size that counts against its limit. */
+  long sizeOf(String typeName, String key, byte[] state);
+
   /**
    * Runs the test within the limits of one request. The result is empty if it throws, or uses an
    * entity or the request.

@@ -147,6 +147,9 @@ record KeptVersion(
     used.add(owner());
     code.classes().forEach(type -> used.add(type.name));
     new OptIns(old).implementing(OptIns.EFFECT).forEach(effect -> used.add(effect.name));
+    SignatureCheck.caughtBy(code)
+        .flatMap(caught -> old.hierarchy().subtypes(caught).stream())
+        .forEach(exception -> used.add(exception.name));
     return used.stream()
         .flatMap(name -> old.hierarchy().supertypes(name).stream())
         .filter(old.classPath().own()::contains)

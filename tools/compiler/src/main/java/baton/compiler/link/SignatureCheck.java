@@ -76,6 +76,7 @@ final class SignatureCheck {
     for (Method method : code.allMethods()) {
       method.node().instructions.forEach(each -> check.checkUse(each, method.owner()));
     }
+    caughtBy(code).forEach(check::checkCaught);
     check.checkAnswers(kept.old());
     return check.broken;
   }
@@ -92,6 +93,25 @@ final class SignatureCheck {
       broken.add(
           "the class %s has another kind, access or supertype".formatted(Names.simple(name)));
     }
+  }
+
+  /** The classes that the code's handlers name. */
+  static Stream<String> caughtBy(WaitingCode code) {
+    return code.allMethods().stream()
+        .flatMap(method -> method.node().tryCatchBlocks.stream())
+        .map(handler -> handler.type)
+        .filter(Objects::nonNull);
+  }
+
+  /** Newer code throws the exception, and so the kept code need not name it. */
+  private void checkCaught(String caught) {
+    old.subtypes(caught).stream()
+        .filter(type -> next.contains(type.name) && !hierarchy.isSubtype(type.name, caught))
+        .forEach(
+            type ->
+                broken.add(
+                    "it catches %s, which %s no longer extends"
+                        .formatted(Names.simple(caught), Names.simple(type.name))));
   }
 
   private void checkImplements(ClassNode kept) {

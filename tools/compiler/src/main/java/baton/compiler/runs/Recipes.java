@@ -14,6 +14,7 @@ import static org.objectweb.asm.Opcodes.LDC;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.code.Instructions;
 import baton.compiler.code.LeanAnalyzer;
 import baton.compiler.code.Types;
 import java.util.List;
@@ -156,7 +157,20 @@ final class Recipes extends Interpreter<Recipe> {
 
   @Override
   public Recipe merge(Recipe first, Recipe second) {
-    return first.equals(second) ? first : Recipe.none(Math.min(first.size(), second.size()));
+    return first.equals(second) || areOneLiteral(first, second)
+        ? first
+        : Recipe.none(Math.min(first.size(), second.size()));
+  }
+
+  /** kotlinc folds a variable that gets the same constant on every path. */
+  private static boolean areOneLiteral(Recipe first, Recipe second) {
+    return first.exists()
+        && second.exists()
+        && first.code().size() + second.code().size() == 2
+        && first.code().getFirst().getOpcode() <= LDC
+        && first.code().getFirst().getOpcode() == second.code().getFirst().getOpcode()
+        && Instructions.literalOf(first.code().getFirst())
+            .equals(Instructions.literalOf(second.code().getFirst()));
   }
 
   private boolean isFinal(AbstractInsnNode instruction) {

@@ -129,7 +129,7 @@ public record WaitingCode(List<Method> methods, List<ClassNode> classes) {
     return method.owner().name + "." + method.node().name + method.node().desc;
   }
 
-  public static MethodVisitor withoutLines(MethodVisitor next) {
+  private static MethodVisitor withoutLines(MethodVisitor next) {
     return new MethodVisitor(ASM9, next) {
       @Override
       public void visitLineNumber(int line, Label start) {}

@@ -4,9 +4,11 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.application.MigrationMarks;
+import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
 import baton.compiler.runs.WaitingCode;
 import baton.review.upgrade.DeclaredMigration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,9 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.SimpleRemapper;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LineNumberNode;
 
 /** Describes an application's migrations of stored objects, before any stage has rewritten them. */
 public final class FindMigrations {
@@ -54,10 +59,27 @@ public final class FindMigrations {
       MethodVisitor code = out.visitMethod(0, method.node().name, method.node().desc, null, null);
       method.node().instructions.resetLabels();
       method.node().tryCatchBlocks.forEach(block -> block.accept(code));
-      method.node().instructions.accept(WaitingCode.withoutLines(code));
+      bodyOf(method).forEach(instruction -> instruction.accept(code));
       method.node().instructions.resetLabels();
     }
     out.visitSource(null, taken.toString());
     return UUID.nameUUIDFromBytes(writer.toByteArray()).getMostSignificantBits();
+  }
+
+  /** Without lines, and without the initialisers that a constructor has from other lines. */
+  private static List<AbstractInsnNode> bodyOf(Method method) {
+    List<LineNumberNode> lines = Instructions.of(method.node(), LineNumberNode.class);
+    List<AbstractInsnNode> body = new ArrayList<>();
+    boolean isInside = true;
+    for (AbstractInsnNode instruction : method.node().instructions) {
+      if (instruction instanceof LineNumberNode mark) {
+        isInside =
+            !method.isConstructor()
+                || (mark.line >= lines.getFirst().line && mark.line <= lines.getLast().line);
+      } else if (isInside || instruction instanceof LabelNode) {
+        body.add(instruction);
+      }
+    }
+    return body;
   }
 }

@@ -10,6 +10,7 @@ import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.Review;
 import baton.review.upgrade.StateTrial;
 import baton.review.upgrade.StoredFormCheck;
+import baton.steps.Limits;
 import baton.steps.PendingEffect;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
@@ -43,6 +44,9 @@ final class Deploys {
   private Program present;
   private boolean hasSearched;
   private Review review;
+
+  /** Those that the review takes for the cluster's. */
+  Limits limits = Limits.DEFAULT;
 
   Deploys(String source) {
     this(OneWorker.jarOf(source));
@@ -194,7 +198,8 @@ final class Deploys {
     }
     hasSearched = obstacles.isEmpty() && !review.search().isEmpty();
     if (hasSearched) {
-      Program.StateCheck trial = new StateTrial(next, () -> new StoredFormCheck(present, next));
+      Program.StateCheck trial =
+          new StateTrial(next, () -> new StoredFormCheck(present, next, limits));
       state.forEach(
           (entity, bytes) -> {
             String[] name = entity.split("/", 2);

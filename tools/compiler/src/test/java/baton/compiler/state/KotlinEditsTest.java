@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An {@link EditMatrix} of the things that Kotlin stores against the edits to them. In each cell
@@ -134,15 +136,17 @@ class KotlinEditsTest {
     assertThat(deploys.read("show", "[\"a\"]")).isEqualTo("[3, false, x!]");
   }
 
-  @Test
-  void aMigrationCannotSetAVariableThatKotlinMayFold(@TempDir Path folder) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"val x = 3", "val x: Int; if (isSignalled) x = 3 else x = 3"})
+  void aMigrationCannotSetAVariableThatKotlinMayFold(String declaration, @TempDir Path folder)
+      throws IOException {
     List<Cell> cells =
         runWith(
             """
             data class Seats(val x: Int)
             @Migration(2, from = "go", to = "go") private fun adopt(x: Int) = Seats(x)
             """,
-            "val x = 3; await(\"go\") { isSignalled }; listOf(x, x > 4)");
+            declaration + "; await(\"go\") { isSignalled }; listOf(x, x > 4)");
     KotlinBuild build = build(cells, "$2", folder);
 
     assertThatThrownBy(() -> build.jarOf("cell0"))

@@ -56,6 +56,23 @@ class MigrationHistoryTest {
   @Test
   void aCorrectionOfOneThatHasRunIsRefused() {
     assertThat(deploy("", BONUS.replace("+= 1", "+= 2"))).hasSize(1);
+    assertThat(deploy("", TO_CENTS + "String currency;")).hasSize(1);
+  }
+
+  @Test
+  void aConstructorMayGainAnInitialiserAndAMethodMayFollowARenaming() {
+    String remake =
+        "\n@Migration(3) Account(String key, long balance, Price price) {\nsuper(key); this.balance = balance; this.price = price; }\n";
+    assertThat(deploy("", BONUS + remake)).isEmpty();
+    String next = SOURCE.formatted("", BONUS + remake + "List<String> notes = new ArrayList<>();");
+    assertThat(deploys.deploy(next)).isEmpty();
+
+    assertThat(
+            deploys.deploy(
+                next.replace("long balance = 100", "@Renamed(\"balance\") long cents = 100")
+                    .replace(".balance", ".cents")
+                    .replace("balance +=", "cents +=")))
+        .isEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package baton.compiler.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.review.upgrade.Review;
+import baton.steps.Limits;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -871,6 +872,32 @@ class MigrationsTest {
     assertThat(deploys.awaitsSweep()).isFalse();
     assertThat(deploys.deploy(version(RETYPED, 2) + " class Later {}")).isEmpty();
     assertThat(deploys.awaitsSweep()).isFalse();
+  }
+
+  @Test
+  void aMigrationMayNotTakeAnEntityPastTheClustersOwnLimit() {
+    String source =
+        """
+        class Account extends Entity {
+          String note = "x".repeat(60_000);
+          Account(String key) { super(key); }
+          «¦@Migration(2) void migrate() { note += note; }»
+          String show() { return "" + note.length(); }
+        }
+        """;
+    begin(source);
+    Limits usual = Limits.DEFAULT;
+    deploys.limits =
+        new Limits(
+            usual.calls(), usual.depth(), usual.loopTurns(), usual.allocatedBytes(), 100_000);
+
+    assertThat(deploys.deploy(version(source, 2)))
+        .singleElement()
+        .asString()
+        .contains("Account/a", "valueBytes is 100000");
+
+    deploys.limits = usual;
+    assertThat(deploys.deploy(version(source, 2))).isEmpty();
   }
 
   @Test

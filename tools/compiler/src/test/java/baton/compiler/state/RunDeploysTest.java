@@ -216,6 +216,25 @@ class RunDeploysTest {
   }
 
   @Test
+  void whatKeptCodeCatchesKeepsItsSubclasses() {
+    String source =
+        SOURCE.formatted(
+            "",
+            "await(\"go\", () -> signals > 0); try { pay(); return \"paid\"; } catch («Failed¦Failed¦Declined» e) { return \"«old¦new»\"; }",
+            "void pay() { throw new Declined(); } static class Failed extends RuntimeException {} static class Declined extends «Failed¦Failed¦RuntimeException» {}");
+    deploys = new Deploys(Releases.of(source, 0));
+    deploys.write("begin", "[\"a\"]");
+    assertThat(deploys.deploy(Releases.of(source, 1))).isEmpty();
+
+    assertThat(deploys.deploy(Releases.of(source, 2)))
+        .singleElement()
+        .asString()
+        .contains("it catches Job.Failed, which Job.Declined no longer extends");
+
+    assertThat(signalAndLook("a")).isEqualTo("null old");
+  }
+
+  @Test
   void keptCodeMayUseAMigratedFieldOnTheAuthorsWord() {
     String source =
         SOURCE.formatted(
