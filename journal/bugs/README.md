@@ -17,6 +17,9 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [The migration of a merged branch never ran](releases-3-number-used-twice.md)
 - [A migration made two objects of one, and passed over constants](releases-9-one-object-became-two.md)
 - [An old call's tip became a discount](releases-10-parameters-beside-an-optional.md)
+- [The way back was refused with no warning, and other untrue lines of a review](releases-4-no-warning-of-the-way-back.md)
+- [A deploy was refused for an entity that had been mended](releases-12-overwritten-forms.md)
+- [Three accepted deploys that changed what a run or an entity could do](deploy-handlers-folds-and-sizes.md)
 - [A Kafka offset was stored without its history](connectors-1-offsets-without-their-history.md)
 - [A report read nulls across a deploy, and a deploy dropped users' objects](connectors-5-nulls-across-a-deploy.md)
 - [The copy in SQL changed some values](connectors-10-values-that-the-copy-changed.md)
