@@ -301,7 +301,8 @@ final class ConstantChanges {
 
   /** Null unless the constants of that class are to be compared as they would be migrated. */
   private ClassMigration migrationOf(Class<?> type) {
-    ClassMigration change = runsMigrations ? new ClassMigration(type, kotlin) : null;
+    ClassMigration change =
+        runsMigrations && mapping.successor(type) != null ? new ClassMigration(type, kotlin) : null;
     return change != null && change.exists() ? change : null;
   }
 
