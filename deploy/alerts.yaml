@@ -98,6 +98,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A base or a layer does not finish, so the log keeps growing. Check the bucket and the log's disks.
+      - alert: BatonBucketShared
+        expr: sum by (job) (increase(baton_bucket_sweeps_refused_total[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Old bases stay in the bucket, since a copy of the cluster may need them. `baton purge` says why.
       - alert: BatonMembershipUnstable
         expr: max by (job) (changes(baton_generation[15m])) > 10
         labels: {severity: ticket}

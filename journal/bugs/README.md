@@ -32,6 +32,13 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [An echoed secret entered the log, and a heading was a secret](access-2-secrets-in-answers-and-files.md)
 - [A caller could use up a webhook's or a user's ID](access-3-ids-that-baton-derives.md)
 - [A reload of the console charged twice](console-reload-charged-twice.md)
+- [A worker with a full disk emptied the last copy](limits-4-a-full-worker-empties-the-last-copy.md)
+- [A bucket that was down filled the workers' disks](limits-3-a-scan-holds-up-compaction.md)
+- [A bucket that was down stopped the cluster at the next change](vault-1-an-old-copy-needs-the-bucket.md)
+- [Bases were deleted by a copy, or written to the wrong bucket](vault-3-whose-file-and-whose-bucket.md)
+- [A worker of a copied log joined the original](vault-13-a-worker-of-a-copy-joins-the-original.md)
+- [A lost file was found late, and blocked its own repair](vault-11-a-lost-file-blocks-its-repair.md)
+- [Requests to the bucket hung, were cut off, or left copies](public-1-requests-to-the-bucket.md)
 
 ## The bugs of what 0.4.0 added
 
@@ -406,8 +413,3 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Workers went on appending after the topic's settings had become unsafe](topic-settings-change.md)
 - [The way back from an upgrade ended in a log that 0.2.0 could not read](upgrade-way-back.md)
 - [Smaller bugs in values, with no ID](values-smaller-things.md)
-- [A worker with a full disk emptied the last copy](limits-4-a-full-worker-empties-the-last-copy.md)
-- [A bucket that was down filled the workers' disks](limits-3-a-scan-holds-up-compaction.md)
-- [A bucket that was down stopped the cluster at the next change](vault-1-an-old-copy-needs-the-bucket.md)
-- [Bases were deleted by a copy, or written to the wrong bucket](vault-3-whose-file-and-whose-bucket.md)
-- [A worker of a copied log joined the original](vault-13-a-worker-of-a-copy-joins-the-original.md)

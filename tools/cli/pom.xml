@@ -50,7 +50,7 @@
       <artifactId>postgresql</artifactId>
       <version>42.7.13</version>
     </dependency>
-    <!-- It uses the JDK's HTTP client, since its own would bring another version of Netty. -->
+    <!-- It uses Apache's HTTP client, since its other would bring another version of Netty. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>s3</artifactId>
@@ -60,15 +60,11 @@
           <groupId>software.amazon.awssdk</groupId>
           <artifactId>netty-nio-client</artifactId>
         </exclusion>
-        <exclusion>
-          <groupId>software.amazon.awssdk</groupId>
-          <artifactId>apache5-client</artifactId>
-        </exclusion>
       </exclusions>
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
-      <artifactId>url-connection-client</artifactId>
+      <artifactId>apache5-client</artifactId>
       <version>2.59.7</version>
     </dependency>
     <!-- For the release archive and the tests. This scope keeps it off a worker's class path. -->

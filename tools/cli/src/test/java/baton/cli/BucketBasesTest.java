@@ -90,6 +90,50 @@ class BucketBasesTest {
     }
   }
 
+  /** After a deploy, a purge searches the state for the keys that an index has dropped. */
+  @Test
+  void aPurgeReplacesLostFilesBeforeItSearchesThem() throws Exception {
+    Path nodes = folder.resolve("cluster");
+    Path application = indexedApplication("one");
+    try (BucketServer started = new BucketServer(folder.resolve("server"));
+        ClusterProcesses cluster = new ClusterProcesses(port, application, nodes)) {
+      server = started;
+      BackupStore bucket = BucketStores.at(server, PREFIX);
+      up(application, nodes);
+      assertThat(Commands.run("purge", "--dir", nodes).status()).isZero();
+      assertThat(Commands.run("deploy", indexedApplication("two"), "--dir", nodes).status())
+          .isZero();
+      for (String name : bucket.sizes().keySet()) {
+        bucket.delete(name);
+      }
+
+      assertThat(Commands.run("purge", "--dir", nodes).status()).isZero();
+
+      run("export", "--log", cluster.log(), "-o", folder.resolve("export"));
+      assertThat(Commands.run("purge", "--dir", nodes, "--own-bucket").status()).isZero();
+    }
+  }
+
+  private Path indexedApplication(String version) throws IOException {
+    Path sources = Files.createDirectories(folder.resolve(version));
+    Files.writeString(
+        sources.resolve("Names.java"),
+        """
+        import baton.*;
+
+        public class Names {
+          static final Index<String> NAMES = Index.named("names");
+
+          @Workflow
+          public static void name(String key) {
+            NAMES.put(key, "%s");
+          }
+        }
+        """
+            .formatted(version));
+    return sources;
+  }
+
   @Test
   void aBucketNeedsItsEndpointAndALogOfNodes() {
     assertThat(Commands.run("backup", "--log", "a:1", "-o", folder, "--bucket", PLACE).errors())

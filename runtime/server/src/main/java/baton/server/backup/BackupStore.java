@@ -76,5 +76,14 @@ public interface BackupStore {
 
   Upload create(String name) throws IOException;
 
+  /** Writes a small file at once, so that no failure leaves a part of it where no list shows it. */
+  default void write(String name, byte[] bytes) throws IOException {
+    try (Upload upload = create(name)) {
+      upload.write(bytes);
+      upload.finish();
+    }
+  }
+
+  /** Does nothing if there is no such file. */
   void delete(String name) throws IOException;
 }

@@ -1,16 +1,15 @@
 package baton.server.backup;
 
+import baton.engine.cluster.code.ProgramCache;
 import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.BucketUnavailable;
 import java.io.IOException;
-import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.Map;
 
 /** A cluster's {@link Bucket}, in a store like that of a backup. */
 public record StoreBucket(BackupStore store, String address) implements Bucket {
-  private static final SecureRandom RANDOM = new SecureRandom();
-  private static final int RANDOM_BYTES = 12;
+  /** A file is named for its bytes, so a write that is repeated leaves only one. */
+  private static final int HASH_CHARACTERS = 32;
 
   private interface Request<T> {
     T send() throws IOException;
@@ -23,17 +22,11 @@ public record StoreBucket(BackupStore store, String address) implements Bucket {
 
   @Override
   public String write(String prefix, byte[] bytes) {
-    byte[] random = new byte[RANDOM_BYTES];
-    RANDOM.nextBytes(random);
-    String name = prefix + HexFormat.of().formatHex(random);
+    String name = prefix + ProgramCache.hashOf(bytes).substring(0, HASH_CHARACTERS);
     return ask(
         name,
         () -> {
-          try (BackupStore.Upload upload = store.create(name)) {
-            upload.expect(bytes.length);
-            upload.write(bytes);
-            upload.finish();
-          }
+          store.write(name, bytes);
           return name;
         });
   }

@@ -102,7 +102,7 @@ final class Purger {
                 }
                 // It is looked for first, but holds up no other erasure.
                 Optional<String> sender =
-                    includesLog ? droppedValues.findSender() : Optional.empty();
+                    includesLog ? searching(droppedValues::findSender) : Optional.empty();
                 String aboutLog = includesLog ? purgeLog() : "";
                 purgeStore();
                 disk.emptySetAside();
@@ -200,10 +200,26 @@ final class Purger {
             });
   }
 
+  /** A search reads all of the state, so a lost file is first replaced from the workers' disks. */
+  private <T> T searching(LogStep<T> search) throws InterruptedException {
+    try {
+      return search.run();
+    } catch (LogUnavailable _) {
+      long number = outlasting(reader::head).snapshot().number() + 1;
+      var _ = purgeUntil(number, latest -> latest.base().number());
+      return search.run();
+    }
+  }
+
   private String purgeLog() throws InterruptedException {
-    droppedValues.removeAll();
+    boolean hasRenewedFences =
+        searching(
+            () -> {
+              droppedValues.removeAll();
+              return droppedValues.renewFences();
+            });
     String aboutFences =
-        droppedValues.renewFences()
+        hasRenewedFences
             ? ""
             : "An index may keep a key that was removed under 0.3.0. Deploy the code again, so that this release compiles it, and purge once more.\n";
     List<String> stillConnected = outlasting(log::shutOutEarlierAppends);

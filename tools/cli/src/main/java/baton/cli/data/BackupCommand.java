@@ -51,6 +51,9 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Spec CommandSpec spec;
 
+  /** When the last run that succeeded began. */
+  private volatile long heldAsOfNanos;
+
   @Override
   public Integer call() throws IOException {
     if (megabytesPerSecond < 1) {
@@ -74,9 +77,35 @@ public final class BackupCommand implements Callable<Integer> {
   /** A first run that fails is likely a mistake in the flags. Later it outlasts any outage. */
   private void follow(BackupFollower follower) throws IOException {
     PrintWriter notes = spec.commandLine().getErr();
-    long heldAsOfNanos = System.nanoTime();
+    heldAsOfNanos = System.nanoTime();
     Backup.Result last = follower.catchUp();
     reportFirst(last);
+    Thread watcher = Thread.ofPlatform().name("lag").daemon().start(() -> warnWhileBehind(notes));
+    try {
+      keepUp(follower, last);
+    } finally {
+      watcher.interrupt();
+    }
+  }
+
+  /** It has its own thread, since a run that stalls says nothing. */
+  private void warnWhileBehind(PrintWriter notes) {
+    try {
+      while (true) {
+        Thread.sleep(MAX_LAG);
+        Duration lag = Duration.ofNanos(System.nanoTime() - heldAsOfNanos);
+        if (lag.compareTo(MAX_LAG) > 0) {
+          notes.printf("The backup is behind: it may lack the last %d s.%n", lag.toSeconds());
+        }
+      }
+    } catch (InterruptedException _) {
+      // The command has ended.
+    }
+  }
+
+  private void keepUp(BackupFollower follower, Backup.Result first) throws IOException {
+    PrintWriter notes = spec.commandLine().getErr();
+    Backup.Result last = first;
     for (long startNanos = heldAsOfNanos; !Thread.currentThread().isInterrupted(); ) {
       LockSupport.parkNanos(startNanos + PERIOD.toNanos() - System.nanoTime());
       startNanos = System.nanoTime();

@@ -13,9 +13,6 @@ import picocli.CommandLine.Option;
  * backup, which had better lie somewhere else.
  */
 public final class BucketOptions {
-  /** Its files have a few megabytes. */
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
-
   // With it, the log nodes keep only minutes of changes, however large the state grows. It is off
   // since it needs a service, which then has the only durable copy of older data. Give it once the
   // log nodes' disks cannot hold eight times the state. See journal/528-layers-and-a-bucket.md.
@@ -52,7 +49,8 @@ public final class BucketOptions {
     StoreOptions service = new StoreOptions();
     service.endpoint = endpoint;
     service.region = region;
-    BucketStore store = service.bucketAt(place, "--bucket-", "BATON_BUCKET_", ATTEMPT_TIMEOUT);
+    // Its callers repeat a request themselves, or turn to another source.
+    BucketStore store = service.bucketAt(place, "--bucket-", "BATON_BUCKET_", Duration.ZERO);
     return Optional.of(new StoreBucket(store, store + " at " + endpoint.getAuthority()));
   }
 }

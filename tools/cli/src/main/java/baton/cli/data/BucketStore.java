@@ -3,10 +3,10 @@ package baton.cli.data;
 import baton.server.backup.BackupStore;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,10 +15,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -29,6 +34,7 @@ import software.amazon.awssdk.utils.Md5Utils;
  * listing is replaced by a conditional write, so of two writers that race only one succeeds.
  */
 final class BucketStore implements BackupStore {
+  private static final Logger LOG = LoggerFactory.getLogger(BucketStore.class);
   private static final int MIN_PART_BYTES = 8 << 20;
 
   /**
@@ -45,6 +51,8 @@ final class BucketStore implements BackupStore {
   /** A condition did not hold, or another conditional write was under way. */
   private static final Set<Integer> CONFLICTS = Set.of(409, 412);
 
+  private static final Duration RETRY_PAUSE = Duration.ofSeconds(2);
+
   private record Listing(byte[] bytes, String tag) {}
 
   private interface Request<T> {
@@ -54,12 +62,23 @@ final class BucketStore implements BackupStore {
   private final S3Client s3;
   private final String bucket;
   private final String prefix;
+  private final Duration patience;
+  private volatile boolean hasAnswered;
 
   /** The listing's entity tag as it was last read or written, or null if there was none. */
   private String listingTag;
 
   /** The prefix is empty, or ends in a slash. */
   BucketStore(S3Client s3, String bucket, String prefix) {
+    this(s3, bucket, prefix, Duration.ZERO);
+  }
+
+  /**
+   * @param patience for how long a request is repeated during an outage. A first one never is,
+   *     since its failure is more likely a mistake in the flags.
+   */
+  BucketStore(S3Client s3, String bucket, String prefix, Duration patience) {
+    this.patience = patience;
     this.s3 = s3;
     this.bucket = bucket;
     this.prefix = prefix;
@@ -130,18 +149,7 @@ final class BucketStore implements BackupStore {
 
   @Override
   public InputStream open(String name) throws IOException {
-    return new FilterInputStream(
-        ask(() -> s3.getObject(get -> get.bucket(bucket).key(prefix + name)))) {
-      @Override
-      public int read() throws IOException {
-        return ask(in::read);
-      }
-
-      @Override
-      public int read(byte[] bytes, int offset, int length) throws IOException {
-        return ask(() -> in.read(bytes, offset, length));
-      }
-    };
+    return new Download(name);
   }
 
   @Override
@@ -159,8 +167,20 @@ final class BucketStore implements BackupStore {
   }
 
   @Override
+  public void write(String name, byte[] bytes) throws IOException {
+    put(name, bytes, _ -> {});
+  }
+
+  @Override
   public void delete(String name) throws IOException {
-    ask(() -> s3.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
+    ask(
+        () -> {
+          try {
+            return s3.deleteObject(delete -> delete.bucket(bucket).key(prefix + name));
+          } catch (NoSuchKeyException _) {
+            return null; // Some services say so, as when the response to the first try was lost.
+          }
+        });
   }
 
   @Override
@@ -226,8 +246,30 @@ final class BucketStore implements BackupStore {
     return partOfResponse;
   }
 
-  /** The client throws more than its own exceptions, as when a connection breaks within a body. */
   private <T> T ask(Request<T> request) throws IOException {
+    boolean hasWarned = false;
+    for (long startNanos = System.nanoTime(); ; LockSupport.parkNanos(RETRY_PAUSE.toNanos())) {
+      try {
+        T response = askOnce(request);
+        hasAnswered = true;
+        return response;
+      } catch (IOException failure) {
+        if (!hasAnswered
+            || failure instanceof BackupStore.Denied
+            || isConflict(failure)
+            || Thread.currentThread().isInterrupted()
+            || System.nanoTime() - startNanos >= patience.toNanos()) {
+          throw failure;
+        } else if (!hasWarned) {
+          hasWarned = true;
+          LOG.warn("The command waits, and tries again: {}", failure.getMessage());
+        }
+      }
+    }
+  }
+
+  /** The client throws more than its own exceptions, as when a connection breaks within a body. */
+  private <T> T askOnce(Request<T> request) throws IOException {
     try {
       return request.send();
     } catch (IOException | RuntimeException failure) {
@@ -255,6 +297,66 @@ final class BucketStore implements BackupStore {
 
   private String cannotUse(String reason) {
     return "Cannot use " + this + ": " + reason + ".";
+  }
+
+  /** Goes on where it was if its connection breaks. No file is ever replaced by other bytes. */
+  private final class Download extends InputStream {
+    private final String key;
+    private final long length;
+    private long position;
+
+    /** Null after a failure. */
+    private ResponseInputStream<GetObjectResponse> body;
+
+    Download(String name) throws IOException {
+      key = prefix + name;
+      body = ask(() -> s3.getObject(get -> get.bucket(bucket).key(key)));
+      length = Objects.requireNonNullElse(body.response().contentLength(), Long.MAX_VALUE);
+    }
+
+    @Override
+    public int read() throws IOException {
+      byte[] one = new byte[1];
+      return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int count) throws IOException {
+      int readCount = position == length ? -1 : ask(() -> readOrDisconnect(bytes, offset, count));
+      position += Math.max(0, readCount);
+      return readCount;
+    }
+
+    /** To close the body would first download the rest of it. */
+    @Override
+    public void close() throws IOException {
+      if (body != null && position == length) {
+        body.close();
+      } else if (body != null) {
+        body.abort();
+      }
+    }
+
+    private int readOrDisconnect(byte[] bytes, int offset, int count) throws IOException {
+      if (body == null) {
+        body = s3.getObject(get -> get.bucket(bucket).key(key).range("bytes=" + position + "-"));
+        if (position > 0 && body.response().contentRange() == null) {
+          disconnect();
+          throw new IOException("a download broke off, and the service cannot resume it");
+        }
+      }
+      try {
+        return body.read(bytes, offset, count);
+      } catch (IOException | RuntimeException failure) {
+        disconnect();
+        throw failure;
+      }
+    }
+
+    private void disconnect() {
+      body.abort();
+      body = null;
+    }
   }
 
   /** Holds one part in memory. A file that is smaller than that takes a single request. */

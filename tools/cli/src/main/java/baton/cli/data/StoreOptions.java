@@ -18,7 +18,7 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -31,7 +31,8 @@ import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeProvider;
 final class StoreOptions {
   private static final Pattern BUCKET_URL = Pattern.compile("s3://([\\w.-]+)((?:/[^/]+)*)/?");
   private static final int MAX_ATTEMPTS = 3;
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(30);
+  private static final Duration BACKUPS_PATIENCE = Duration.ofMinutes(2);
 
   @Option(
       names = "--s3-endpoint",
@@ -55,14 +56,15 @@ final class StoreOptions {
       }
       return folder;
     }
-    return bucketAt(place, "--s3-", "AWS_", ATTEMPT_TIMEOUT);
+    return bucketAt(place, "--s3-", "AWS_", BACKUPS_PATIENCE);
   }
 
   /**
    * @param flags what the flags of the endpoint and the region begin with
    * @param variables what the variables with the keys begin with
+   * @param patience for how long a request is repeated during an outage
    */
-  BucketStore bucketAt(String place, String flags, String variables, Duration attemptTimeout) {
+  BucketStore bucketAt(String place, String flags, String variables, Duration patience) {
     Matcher url = BUCKET_URL.matcher(place);
     if (!url.matches()) {
       throw new UsageException(place + " is not of the form s3://BUCKET/PREFIX.");
@@ -76,20 +78,14 @@ final class StoreOptions {
     }
     ProcessResolver.preferListening(endpoint);
     return new BucketStore(
-        client(credentials(variables), attemptTimeout),
-        url.group(1),
-        (url.group(2) + "/").substring(1));
-  }
-
-  S3Client client(AwsCredentials credentials) {
-    return client(credentials, ATTEMPT_TIMEOUT);
+        client(credentials(variables)), url.group(1), (url.group(2) + "/").substring(1), patience);
   }
 
   /**
    * Not every service knows Amazon's newer checksums and its chunked bodies, so they are off. What
    * is not set here, the SDK would take from variables that were meant for other programs.
    */
-  private S3Client client(AwsCredentials credentials, Duration attemptTimeout) {
+  S3Client client(AwsCredentials credentials) {
     return S3Client.builder()
         .endpointOverride(endpoint)
         .region(Region.of(region))
@@ -101,7 +97,7 @@ final class StoreOptions {
         .disableMultiRegionAccessPoints(true)
         .disableS3ExpressSessionAuth(false)
         .authSchemeProvider(S3AuthSchemeProvider.defaultProvider())
-        .httpClientBuilder(UrlConnectionHttpClient.builder())
+        .httpClient(new SilenceLimitedClient(Apache5HttpClient.builder(), MAX_SILENCE))
         .serviceConfiguration(s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -116,8 +112,7 @@ final class StoreOptions {
                         bodies ->
                             bodies
                                 .requestCompressionEnabled(false)
-                                .minimumCompressionThresholdInBytes(0))
-                    .apiCallAttemptTimeout(attemptTimeout))
+                                .minimumCompressionThresholdInBytes(0)))
         .build();
   }
 

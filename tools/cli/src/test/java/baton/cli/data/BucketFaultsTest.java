@@ -2,11 +2,15 @@ package baton.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import baton.cli.data.FakeBucket.Operation;
 import baton.cli.data.FakeBucket.Reply;
 import baton.server.backup.BackupStore;
+import baton.server.backup.StoreBucket;
 import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +105,49 @@ class BucketFaultsTest {
     for (Reply outage : List.of(Reply.error(500, "InternalError"), Reply.xml(404, "html", ""))) {
       bucket.onlyReply = outage;
       assertThatIOException().isThrownBy(store::readListing).isExactlyInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void aFileThatIsNotThereHasBeenDeleted() {
+    takeEffectAndRefuse(Operation.DELETE, Reply.error(404, "NoSuchKey"));
+
+    assertThatNoException().isThrownBy(() -> store.delete("file"));
+  }
+
+  @Test
+  void aBasesFileTakesOneRequestAndKeepsItsNameWhenItIsWrittenAgain() throws IOException {
+    StoreBucket bases = new StoreBucket(store);
+
+    String name = bases.write("base-", new byte[LARGE]);
+    var _ = bases.write("base-", new byte[LARGE]);
+
+    assertThat(bucket.parts).isEmpty();
+    assertThat(store.sizes()).containsOnlyKeys(name);
+    assertThat(bases.write("base-", new byte[1])).isNotEqualTo(name);
+  }
+
+  @Test
+  void aBackupOutlastsAnOutageOnceTheServiceHasAnswered() throws IOException {
+    store = bucket.store(Duration.ofMinutes(2));
+    Reply outage = Reply.xml(404, "html", ""); // The client itself does not repeat this one.
+    bucket.faults.put(Operation.LIST, _ -> outage);
+    assertThatIOException().isThrownBy(store::sizes);
+    upload(100);
+
+    bucket.faults.put(Operation.LIST, _ -> outage);
+
+    assertThat(store.sizes()).containsOnlyKeys("file");
+  }
+
+  @Test
+  void aDownloadThatBreaksOffGoesOn() throws IOException {
+    store = bucket.store(Duration.ofMinutes(2));
+    upload(100);
+    bucket.faults.put(Operation.GET, _ -> Reply.CUT);
+
+    try (InputStream file = store.open("file")) {
+      assertThat(file.readAllBytes()).hasSize(100);
     }
   }
 

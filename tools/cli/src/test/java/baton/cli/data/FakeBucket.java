@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -69,9 +70,14 @@ final class FakeBucket implements AutoCloseable {
   }
 
   BackupStore store() {
+    return store(Duration.ZERO);
+  }
+
+  BackupStore store(Duration patience) {
     StoreOptions options = new StoreOptions();
     options.endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    return new BucketStore(options.client(BucketServer.KEYS), BucketServer.BUCKET, "shop/");
+    return new BucketStore(
+        options.client(BucketServer.KEYS), BucketServer.BUCKET, "shop/", patience);
   }
 
   @Override

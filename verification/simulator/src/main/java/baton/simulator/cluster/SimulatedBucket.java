@@ -29,6 +29,9 @@ final class SimulatedBucket {
   /** Told before a file goes. */
   Consumer<String> deletionObserver = _ -> {};
 
+  /** Told before each listing. */
+  Runnable listingObserver = () -> {};
+
   SimulatedBucket(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
   }
@@ -60,6 +63,7 @@ final class SimulatedBucket {
   private final class Connection implements Bucket {
     private final BooleanSupplier writesElsewhere;
     private final Runnable timedOut;
+    private final Map<String, byte[]> writtenElsewhere = new HashMap<>();
 
     Connection(BooleanSupplier writesElsewhere, Runnable timedOut) {
       this.writesElsewhere = writesElsewhere;
@@ -77,6 +81,7 @@ final class SimulatedBucket {
       archive.put(name, bytes);
       if (writesElsewhere.getAsBoolean()) {
         eventLoop.count("bucket_writes_elsewhere", 1);
+        writtenElsewhere.put(name, bytes);
       } else if (fails()) {
         if (eventLoop.chance(0.4)) {
           eventLoop.after(eventLoop.span(MILLI, 6 * SECOND), () -> put(name, bytes));
@@ -92,6 +97,8 @@ final class SimulatedBucket {
     public byte[] read(String name, long start, int length) {
       if (fails()) {
         throw timeout();
+      } else if (writtenElsewhere.containsKey(name)) {
+        return Arrays.copyOfRange(writtenElsewhere.remove(name), (int) start, (int) start + length);
       } else if (!files.containsKey(name)) {
         eventLoop.count("bucket_reads_of_deleted", 1);
         throw new BucketUnavailable("the bucket has no " + name);
@@ -112,6 +119,7 @@ final class SimulatedBucket {
       if (fails()) {
         throw timeout();
       }
+      listingObserver.run();
       Map<String, Long> sizes = new TreeMap<>();
       files
           .subMap(prefix, prefix + Character.MAX_VALUE)

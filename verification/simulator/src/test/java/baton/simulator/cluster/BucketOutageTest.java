@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The bucket fails, and never comes back. */
+/** The bucket fails for longer than anybody should wait. */
 class BucketOutageTest extends BucketFixture {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
@@ -86,6 +86,53 @@ class BucketOutageTest extends BucketFixture {
     bucket.downUntil = 0;
     eventLoop.runFor(30 * SECOND);
     assertThat(first.disk.setAside).isEmpty();
+  }
+
+  @Test
+  void aWorkerThatWasAwayForSomeLayersJoins() {
+    keepAwayForSomeLayers(third);
+    bucket.downUntil = Long.MAX_VALUE;
+
+    start(third);
+
+    add(third, 20);
+  }
+
+  @Test
+  void suchADiskIsComparedBeforeAnythingIsBuiltOnIt() {
+    third.disk.extraLastingBytes = first.disk.extraLastingBytes = 1L << 40;
+    start(third);
+    add(third, 20);
+    long number = latest().number();
+    // The log loses a snapshot, but none of its requests, so the disk's epoch is still in it.
+    Runnable[] putTheLogBack = new Runnable[1];
+    cluster.log.stateObserver = () -> putTheLogBack[0] = cluster.log.copy();
+    add(third, 1);
+    eventLoop.runFor(SECOND);
+    cluster.log.stateObserver = () -> {};
+    third.stop();
+    putTheLogBack[0].run();
+    assertThat(latest().number()).isEqualTo(number);
+    start(first);
+    add(first, 300);
+    first.stop();
+    bucket.downUntil = eventLoop.now() + 4 * SECOND;
+
+    third.start();
+
+    assertThatThrownBy(() -> eventLoop.runFor(30 * SECOND))
+        .hasMessageContaining("another snapshot of that number");
+  }
+
+  private void keepAwayForSomeLayers(SimulatedMachine machine) {
+    cluster.machines.forEach(each -> each.disk.extraLastingBytes = 1L << 40);
+    start(first, second, third);
+    add(first, 20);
+    machine.stop();
+    eventLoop.runFor(5 * SECOND);
+    long number = latest().number();
+    add(first, 300);
+    assertThat(latest().spare().lastNumber()).isGreaterThan(number);
   }
 
   /** While the third is away the others take its partitions, and they keep those copies. */

@@ -1,7 +1,7 @@
 package baton.engine.cluster.format;
 
 import baton.engine.cluster.port.Bucket;
-import baton.engine.cluster.port.BucketUnavailable;
+import baton.engine.cluster.port.BucketFileLost;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
@@ -48,7 +48,10 @@ public final class Blobs {
     return blobRefs;
   }
 
-  /** Writes them all to one new file of the bucket, whose name begins with the prefix. */
+  /**
+   * Writes them all to one file of the bucket, whose name begins with the prefix, and reads that
+   * back.
+   */
   public static List<BlobRef> writeFile(Log log, String prefix, List<byte[]> blobs) {
     if (blobs.isEmpty()) {
       return List.of();
@@ -62,6 +65,7 @@ public final class Blobs {
       blobRefs.add(new BlobRef(0, List.of(), blob.length, checksum(blob, 0), name, start));
       start += blob.length;
     }
+    readStretch(bucketOf(log), blobRefs, new HashMap<>());
     return blobRefs;
   }
 
@@ -189,7 +193,7 @@ public final class Blobs {
       byte[] blob =
           Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + blobRef.length()));
       if (!isIntact(blob, blobRef)) {
-        throw new BucketUnavailable(
+        throw new BucketFileLost(
             "the bucket's file %s is damaged at byte %d".formatted(file, blobRef.start()));
       }
       into.put(blobRef, blob);

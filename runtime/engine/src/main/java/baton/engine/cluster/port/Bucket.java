@@ -13,7 +13,8 @@ public interface Bucket {
 
   /**
    * Returns the file's name once it is durable. That begins with the prefix, and has never been
-   * used by anybody. After a failure, the file may still appear at any later time.
+   * used for other bytes, so a repeated write need leave no second file. After a failure, the file
+   * may still appear at any later time.
    */
   String write(String prefix, byte[] bytes);
 

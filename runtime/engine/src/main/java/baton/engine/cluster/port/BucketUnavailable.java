@@ -1,10 +1,10 @@
 package baton.engine.cluster.port;
 
 /**
- * The log's {@link Bucket} did not answer, or a file of it is missing or damaged. The log's streams
- * may be well, so whoever has another source should turn to that.
+ * The log's {@link Bucket} did not give what was asked. The log's streams may be well, so whoever
+ * has another source should turn to that.
  */
-public final class BucketUnavailable extends LogUnavailable {
+public sealed class BucketUnavailable extends LogUnavailable permits BucketFileLost {
   public BucketUnavailable(String message) {
     super(message);
   }

@@ -7,6 +7,7 @@ import baton.engine.cluster.control.StreamOffsets;
 import baton.engine.cluster.control.UnfinishedBase;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.layout.BroadcastTree;
+import baton.engine.cluster.port.BucketFileLost;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.settings.SnapshotSettings;
@@ -39,6 +40,9 @@ import java.util.stream.Stream;
 final class BaseCoordinator {
   private static final long RETRY_NANOS = 250_000_000;
 
+  /** Each loss doubles the pause before the next try, in case every try will meet one. */
+  private static final long MAX_REWRITE_PAUSE_NANOS = 600_000_000_000L;
+
   /** Layers are merged this many times as fast as their deltas came, so that they catch up. */
   private static final int MIN_LAYER_SPEED = 2;
 
@@ -70,6 +74,7 @@ final class BaseCoordinator {
   private LayerPlan layer;
 
   private long layerStartedAt;
+  private long rewritePauseNanos = RETRY_NANOS;
 
   /** Null unless a base or a layer is written, and waits for its snapshot. */
   private Base uncommitted;
@@ -291,11 +296,13 @@ final class BaseCoordinator {
       return;
     }
     Base committed = base != null ? base.start().base() : layer.beneath();
-    jobs.attempt(
+    List<BlobRef> earlierSlices = base != null ? base.finished() : List.of();
+    jobs.attemptOrTell(
         () -> {
           BucketOwnership.requireNamedBy(committed, log);
+          files.requireInBucket(earlierSlices);
           SnapshotIndex whole = index.get();
-          files.requireInBucket(whole.parts());
+          files.requireInBucket(whole.parts().stream().map(SnapshotPart::blobRef).toList());
           return new WrittenIndex(files.writeIndex(whole), SnapshotPart.costOf(whole.parts()));
         },
         result -> {
@@ -310,11 +317,30 @@ final class BaseCoordinator {
                 }
               });
         },
-        () -> jobs.after(RETRY_NANOS, () -> writeIndex(files, newParts, index, isWanted, done)));
+        failure -> {
+          if (failure instanceof BucketFileLost) {
+            rewritePauseNanos = Math.min(2 * rewritePauseNanos, MAX_REWRITE_PAUSE_NANOS);
+            jobs.after(rewritePauseNanos, () -> beginAnewIf(isWanted));
+          } else {
+            jobs.after(RETRY_NANOS, () -> writeIndex(files, newParts, index, isWanted, done));
+          }
+        });
+  }
+
+  /** The workers have forgotten what they wrote, so only a new order brings a lost file back. */
+  private void beginAnewIf(BooleanSupplier isWanted) {
+    if (!isWanted.getAsBoolean()) {
+      return;
+    } else if (base != null) {
+      writeSlice(UnfinishedBase.at(base.start()));
+    } else {
+      writeLayer(layer);
+    }
   }
 
   private void finish(Base whole) {
     uncommitted = whole;
+    rewritePauseNanos = RETRY_NANOS;
     written.run();
   }
 

@@ -3,8 +3,10 @@ package baton.engine.cluster.snapshot;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.port.Bucket;
+import baton.engine.cluster.port.BucketFileLost;
 import baton.engine.cluster.port.BucketNotOwned;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.storage.BaseScrubber;
 import baton.engine.cluster.storage.BucketNames;
 import baton.engine.cluster.storage.BucketOwnership;
 import baton.engine.cluster.storage.BucketVouchers;
@@ -19,9 +21,12 @@ import java.util.Optional;
  * Deletes from the bucket the bases that no committed snapshot keeps, by the rules of {@link
  * BucketOwnership}. It also keeps a <em>mark</em> there, a tiny file that is named for a recent
  * snapshot. By that a copy of the log sees that its original has gone on, long before the next
- * layer. It has its own jobs, so that a bucket which is slow or down holds up no trim.
+ * layer. And it asks for a new base if the bucket has lost a file. It has its own jobs, so that a
+ * bucket which is slow or down holds up no trim.
  */
 final class BucketKeeper {
+  private static final long SCRUB_MILLIS = 60_000;
+
   private final long periodMillis;
   private final Telemetry telemetry;
   private final Log log;
@@ -30,7 +35,11 @@ final class BucketKeeper {
   private final Periodic turn;
   private final Periodic grace;
   private final Periodic registration;
+  private final Periodic scrub;
+  private final BaseScrubber scrubber;
+  private final Runnable needsBase;
   private boolean isBusy;
+  private boolean isScrubbing;
   private boolean isRegistering;
   private boolean hasVouched;
 
@@ -59,7 +68,9 @@ final class BucketKeeper {
       Telemetry telemetry,
       Log log,
       Jobs jobs,
-      Snapshot inherited) {
+      Snapshot inherited,
+      Runnable needsBase) {
+    this.needsBase = needsBase;
     this.periodMillis = periodMillis;
     this.telemetry = telemetry;
     this.log = log;
@@ -69,6 +80,9 @@ final class BucketKeeper {
     this.jobs = jobs;
     turn = new Periodic(clock);
     grace = new Periodic(clock);
+    scrubber = new BaseScrubber(log);
+    scrub = new Periodic(clock);
+    scrub.restart(SCRUB_MILLIS);
   }
 
   void committed(Snapshot snapshot, Timeline itsTimeline) {
@@ -84,6 +98,9 @@ final class BucketKeeper {
         && !isRegistering
         && registration.isDue(periodMillis)) {
       register();
+    }
+    if (known.base().lastIndex().isInBucket() && !isScrubbing && scrub.isDue(SCRUB_MILLIS)) {
+      scrub();
     }
     boolean hasWork =
         latest != null
@@ -119,11 +136,30 @@ final class BucketKeeper {
         () -> isRegistering = false);
   }
 
+  private void scrub() {
+    isScrubbing = true;
+    Snapshot snapshot = known;
+    jobs.attemptOrTell(
+        () -> {
+          scrubber.pass(snapshot);
+          return snapshot;
+        },
+        _ -> isScrubbing = false,
+        failure -> {
+          isScrubbing = false;
+          if (failure instanceof BucketFileLost
+              && known.base().number() == snapshot.base().number()) {
+            telemetry.count("bucket_losses_found", 1);
+            needsBase.run();
+          }
+        });
+  }
+
   /** Runs in a job. */
   private String replaceMark(String old, Snapshot marked) {
     String name =
         bucket.write(BucketNames.prefixOf(marked.base().number(), marked) + "mark-", new byte[1]);
-    if (old != null) {
+    if (old != null && !old.equals(name)) {
       bucket.delete(old);
     }
     return name;

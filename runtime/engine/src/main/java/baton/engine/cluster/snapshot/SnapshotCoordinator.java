@@ -152,9 +152,19 @@ public final class SnapshotCoordinator {
             this::recordProgress,
             this::cutNow); // The generation may not last until the next is due.
     trimmer = new LogTrimmer(settings, clock, telemetry, log, jobs);
+    telemetry.count("bucket_sweeps_refused", 0); // An alert needs it from the start.
     bucketKeeper =
         log.bucket()
-            .map(_ -> new BucketKeeper(settings.trimMillis(), clock, telemetry, log, jobs, latest));
+            .map(
+                _ ->
+                    new BucketKeeper(
+                        settings.trimMillis(),
+                        clock,
+                        telemetry,
+                        log,
+                        jobs,
+                        latest,
+                        this::wantBase));
     periodMillis = snapshotPeriodMillis;
     lastCutMillis = clock.realMillis();
     latest.recentIndexes().stream().findFirst().ifPresent(this::noteEndsOf);
@@ -247,9 +257,13 @@ public final class SnapshotCoordinator {
       }
     }
     if (needsBase) {
-      // A snapshot under way has taken its stream offsets already.
-      bases.wantBaseAt(latest.number() + (draft == null ? 1 : 2), latest);
+      wantBase();
     }
+  }
+
+  private void wantBase() {
+    // A snapshot under way has taken its stream offsets already.
+    bases.wantBaseAt(latest.number() + (draft == null ? 1 : 2), latest);
   }
 
   /** Lets the log drop the history before that snapshot, though the next checkpoint is not due. */

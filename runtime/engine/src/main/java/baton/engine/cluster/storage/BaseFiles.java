@@ -3,7 +3,7 @@ package baton.engine.cluster.storage;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
-import baton.engine.cluster.port.BucketUnavailable;
+import baton.engine.cluster.port.BucketFileLost;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import java.util.List;
@@ -45,33 +45,21 @@ public record BaseFiles(Log log, BasePlace place, String prefix) {
   }
 
   /**
-   * Fails unless this worker's bucket has those parts. Each worker is told of the bucket by itself,
-   * so one may have written to another.
+   * Throws {@link BucketFileLost} unless this worker's bucket has those blobs. Each worker is told
+   * of the bucket by itself, so one may have written to another.
    */
-  public void requireInBucket(List<SnapshotPart> parts) {
-    if (place == BasePlace.BUCKET) {
-      requireAmong(Blobs.bucketOf(log).sizes(prefix), parts);
+  public void requireInBucket(List<BlobRef> blobs) {
+    if (place == BasePlace.BUCKET && !blobs.isEmpty()) {
+      Map<String, Long> sizes = Blobs.bucketOf(log).sizes(prefix);
+      blobs.forEach(blob -> requireAmong(sizes, blob));
     }
   }
 
-  /** Fails unless this worker's bucket has that snapshot's base and layers, if they lie in one. */
-  static void requireWholeInBucket(Log log, Snapshot snapshot) {
-    if (snapshot.base().lastIndex().isInBucket()) {
-      Map<String, Long> sizes =
-          Blobs.bucketOf(log).sizes(BucketNames.prefixOf(snapshot.clusterId()));
-      StateIndexes.ofBase(log, snapshot.base())
-          .forEach(index -> requireAmong(sizes, index.parts()));
-    }
-  }
-
-  private static void requireAmong(Map<String, Long> sizes, List<SnapshotPart> parts) {
-    for (SnapshotPart part : parts) {
-      BlobRef blob = part.blobRef();
-      if (sizes.getOrDefault(blob.file(), 0L) < blob.start() + blob.length()) {
-        throw new BucketUnavailable(
-            "the bucket lacks %s. It has lost that file, or the workers differ in --bucket"
-                .formatted(blob.file()));
-      }
+  static void requireAmong(Map<String, Long> sizes, BlobRef blob) {
+    if (sizes.getOrDefault(blob.file(), 0L) < blob.start() + blob.length()) {
+      throw new BucketFileLost(
+          "the bucket lacks %s. It has lost that file, or the workers differ in --bucket"
+              .formatted(blob.file()));
     }
   }
 }

@@ -74,7 +74,7 @@ public final class BucketOwnership {
     List<String> old = BucketNames.unneeded(sizes.keySet(), earlier, latest, timeline, vouched);
     if (!old.isEmpty()) {
       requireNoOtherSite(log, latest);
-      BaseFiles.requireWholeInBucket(log, latest);
+      new BaseScrubber(log).requireListed(latest);
       old.forEach(bucket::delete);
     }
     return old.size();

@@ -382,6 +382,12 @@ public final class LocalSnapshotStore {
       return;
     }
     held.dropThoseIn(watermarks);
+    if (witness.isUncompared() && othersResumeAt != NEVER && !wanted.isEmpty() && inUse.isEmpty()) {
+      if (!isWatermarking) {
+        dropUncompared();
+      }
+      return;
+    }
     if (!isApplying) {
       applyHeld();
     }
@@ -389,6 +395,13 @@ public final class LocalSnapshotStore {
     if (!isWatermarking && (watermarksChanged || !useless().isEmpty())) {
       watermarkAndTidy();
     }
+  }
+
+  /** The cluster serves, so the owners have all that this disk could get only from the bucket. */
+  private void dropUncompared() {
+    outdated = watermarks.between(1, Long.MAX_VALUE);
+    witness.forgetUncompared();
+    watermarkAndTidy();
   }
 
   /** Turns to the log for whatever is behind, and has no delta waiting in memory. */

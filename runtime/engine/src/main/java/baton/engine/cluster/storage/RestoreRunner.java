@@ -215,6 +215,7 @@ final class RestoreRunner {
     readCount++;
     jobs.attemptOrTell(
         () -> {
+          witness.compare(running.target);
           witness.stamp(running.target);
           return running.plan(log, disk, maxUncutBytes);
         },

@@ -8,6 +8,7 @@ import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.port.BucketUnavailable;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
@@ -44,6 +45,9 @@ public final class Witness {
 
   private static final String LOST_REQUESTS =
       "the log has gone back, and lacks requests that were acknowledged after it";
+
+  private static final String OTHER_SNAPSHOT =
+      "the log has gone back, and now has another snapshot of that number";
 
   private static final String ADVICE =
       " The disk may have the only copy of acknowledged requests, so it is kept. Check the log's"
@@ -99,6 +103,12 @@ public final class Witness {
 
   /** Null until one has passed. It is not repeated until something more is committed. */
   private volatile CloserLook lastPassed;
+
+  /**
+   * Null unless the disk has been accepted by its epoch alone, since the bucket was down. The log
+   * then has all of its requests, but perhaps under another snapshot's number.
+   */
+  private volatile SnapshotStamp uncompared;
 
   Witness(Log log, Disk disk) {
     this.log = log;
@@ -435,13 +445,50 @@ public final class Witness {
           ? Optional.empty()
           : Optional.of("the log has gone back, and has moved on since");
     }
-    if (!isInHistory(held.stamps().getFirst(), held.number(), latest)) {
-      return Optional.of("the log has gone back, and now has another snapshot of that number");
+    SnapshotStamp stamp = held.stamps().getFirst();
+    try {
+      if (!stamp.equals(uncompared) && !isInHistory(stamp, held.number(), latest)) {
+        return Optional.of(OTHER_SNAPSHOT);
+      }
+    } catch (BucketUnavailable failure) {
+      if (hasSeenLoss || !isOfKnownEpoch(stamp, latest, timeline)) {
+        throw failure;
+      }
+      uncompared = stamp;
     }
     if (hasSeenLoss) {
       disk.writeLasting(new Change(LOSS_KEY, null));
     }
     return Optional.empty();
+  }
+
+  private static boolean isOfKnownEpoch(SnapshotStamp stamp, Snapshot latest, Timeline timeline) {
+    return stamp.epochId() != 0
+        && timeline.epochBefore(stamp.position()).isPresent()
+        && mayBeIn(stamp, latest, timeline);
+  }
+
+  /**
+   * Does not block. Whether nothing may be built on the disk's partitions before {@link #compare}.
+   */
+  boolean isUncompared() {
+    return uncompared != null;
+  }
+
+  /** Does not block. Call it once the disk holds nothing of the time before this process. */
+  void forgetUncompared() {
+    uncompared = null;
+  }
+
+  /** Makes up for a comparison that the bucket has failed. It needs the bucket too. */
+  void compare(Snapshot latest) {
+    SnapshotStamp stamp = uncompared;
+    if (stamp != null
+        && stamp.number() >= latest.spare().number()
+        && !isInHistory(stamp, stamp.number(), latest)) {
+      throw new Objection(HeldState.of(stamp), OTHER_SNAPSHOT, false).toException();
+    }
+    uncompared = null;
   }
 
   /** A log that was put back gives the lost positions out again, in another epoch. */
