@@ -397,6 +397,8 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [spools-1, 3: a takeover waited for a spool whose node was well](spools-1-a-takeover-waits-for-a-fenced-node.md)
 - [spools-6: a takeover never ended on a slow link](spools-6-a-takeover-on-a-slow-link.md)
 - [K15, K17: an effect, a copy of a spool and a start each went ahead of what made them safe](log-ahead-of-a-sync.md)
+- [tools-2: a log was known by its topics alone, and a topic by its name](log-known-by-its-topics.md)
+- [Open: more than three log nodes outlast less than a majority should](log-more-than-three-nodes.md)
 - [limits-1: a cut between two log nodes stopped all trims](limits-1-one-stream-stops-all-trims.md)
 - [A consumer group stopped every log node](log-compaction-looks-like-damage.md)
 - [An even number of log nodes could wait for ever after a blackout](log-even-number-of-nodes.md)

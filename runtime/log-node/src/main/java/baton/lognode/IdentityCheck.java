@@ -159,16 +159,22 @@ record IdentityCheck(List<NodeStatus> nodes) {
 
   private static boolean isSameLog(NodeStatus one, NodeStatus other) {
     return one.clusterId().equals(other.clusterId())
-        && (shareATopic(one, other) || topics(one).equals(topics(other)));
+        && (shareAPast(one, other) || topics(one).equals(topics(other)));
   }
 
-  /** Logs that 0.2.0 began on the same addresses have one cluster ID, so topics count too. */
+  /** Logs that 0.2.0 began on the same addresses have one cluster ID, so their past counts too. */
   private static boolean differ(NodeStatus one, NodeStatus other) {
     if (one.clusterId().isEmpty() || other.clusterId().isEmpty()) {
       return false;
     }
     return !one.clusterId().equals(other.clusterId())
-        || (!topics(one).isEmpty() && !topics(other).isEmpty() && !shareATopic(one, other));
+        || (!topics(one).isEmpty() && !topics(other).isEmpty() && !shareAPast(one, other));
+  }
+
+  /** A restore and a deletion replace every topic of a log, but not its controllers' elections. */
+  private static boolean shareAPast(NodeStatus one, NodeStatus other) {
+    return shareATopic(one, other)
+        || one.quorum().history().sharesAnElectionWith(other.quorum().history());
   }
 
   private static boolean shareATopic(NodeStatus one, NodeStatus other) {

@@ -1,7 +1,9 @@
 package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.lognode.folder.KafkaFolder;
 import baton.server.kafka.KafkaLog;
@@ -160,6 +162,17 @@ class FiveNodesTest {
     bytes[bytes.length - 1] ^= 1;
     Files.write(lastFile(), bytes);
     return whole;
+  }
+
+  /** Three of the five nodes run, but only one of them has the control stream. */
+  @Test
+  void knownIssueTwoOfFiveNodesStopTheLogIfTheyShareAStream() throws Exception {
+    nodes.stop(partner);
+
+    try (KafkaLog log = new KafkaLog(nodes.settings())) {
+      assertThatThrownBy(() -> log.append(STREAM, List.of(RECORD)))
+          .isInstanceOf(LogUnavailable.class);
+    }
   }
 
   private Path lastFile() throws IOException {

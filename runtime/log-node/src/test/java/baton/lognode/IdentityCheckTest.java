@@ -6,16 +6,19 @@ import static baton.lognode.IdentityCheck.Verdict.WRONG_CLUSTER_ID;
 import static baton.lognode.IdentityCheck.Verdict.WRONG_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.server.kafka.status.ControllerHistory;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.NodeStatus.Election;
+import baton.server.kafka.status.QuorumView;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +51,32 @@ class IdentityCheckTest {
         false,
         LogNodeHealth.ABSENT,
         new Holdings(replicas, Set.of(), writtenMillis, true, false, Set.of(pinned), Map.of()));
+  }
+
+  private static NodeStatus electedAt(long millis, String topicId) {
+    NodeStatus plain = node("cluster", topicId, 2);
+    var history = ControllerHistory.NONE.followedBy(new ControllerHistory.Span(4, millis, 0, 90));
+    return new NodeStatus(
+        plain.clusterId(),
+        plain.position(),
+        plain.election(),
+        false,
+        true,
+        false,
+        plain.health(),
+        plain.holdings(),
+        Optional.empty(),
+        new QuorumView("", Map.of(), RaftPosition.NONE, List.of(), history));
+  }
+
+  @Test
+  void aDiskWhoseOnlyTopicHasSinceBeenDeletedIsStillOfThisLog() {
+    NodeStatus current = electedAt(500, "topic");
+
+    assertThat(new IdentityCheck(List.of(electedAt(500, "deleted"), current, current)).verdictOn(0))
+        .isEqualTo(AGREES);
+    assertThat(new IdentityCheck(List.of(electedAt(400, "earlier"), current, current)).verdictOn(0))
+        .isEqualTo(IdentityCheck.Verdict.OTHER_LOG);
   }
 
   private static void assertOutvoted(NodeStatus odd, IdentityCheck.Verdict verdict) {

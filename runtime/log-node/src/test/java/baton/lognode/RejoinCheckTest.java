@@ -15,6 +15,7 @@ import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -31,6 +32,27 @@ class RejoinCheckTest {
         false,
         LogNodeHealth.ABSENT,
         Holdings.NONE);
+  }
+
+  /** The three that serve would be a majority of the six with this one. */
+  @Test
+  void knownIssueOneOfSixCannotRestartWhileAZoneOfTwoIsDown() {
+    Optional<NodeStatus> serving =
+        Optional.of(
+            new NodeStatus(
+                "c",
+                new RaftPosition(3, 90),
+                Election.NONE,
+                true,
+                true,
+                true,
+                LogNodeHealth.ABSENT,
+                Holdings.NONE));
+    Optional<NodeStatus> down = Optional.empty();
+    var heard = List.of(down, Optional.of(waiting(3, 90)), serving, down, serving, serving);
+
+    assertThatThrownBy(() -> assertThat(RejoinCheck.areEnoughServingWithout(1, heard)).isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 
   private static NodeStatus running(int epoch, long end) {

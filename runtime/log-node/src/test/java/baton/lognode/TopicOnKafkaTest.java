@@ -97,6 +97,40 @@ class TopicOnKafkaTest {
     assertThat(logged.toString(UTF_8)).doesNotContain("corrupt");
   }
 
+  @Test
+  void aTrimDoesNotReachATopicThatHasTakenTheName() throws Exception {
+    start("");
+    Topic.prepare(nodes.settings());
+    List<byte[]> records = Collections.nCopies(5, new byte[1]);
+    try (KafkaLog paused = new KafkaLog(nodes.settings())) {
+      var _ = Writers.patiently(() -> paused.append(Streams.CONTROL, records));
+      Writers.patiently(() -> trim(paused, 1));
+      String oldId = Topic.idOf(nodes.settings());
+      Topic.delete(nodes.settings(), oldId);
+      for (int node = 0; node < 3; node++) {
+        while (nodes.status(node).holdings().topicIds().contains(oldId)) {
+          Thread.sleep(100);
+        }
+      }
+      Topic.prepare(nodes.settings());
+      try (KafkaLog restored = new KafkaLog(nodes.settings())) {
+        var _ = Writers.patiently(() -> restored.append(Streams.CONTROL, records));
+
+        assertThatThrownBy(() -> Writers.patiently(() -> trim(paused, 3)))
+            .hasMessageContaining("has been replaced");
+
+        assertThat(
+                Writers.patiently(() -> restored.readFrom(Streams.CONTROL, 0)).getFirst().offset())
+            .isZero();
+      }
+    }
+  }
+
+  private static long trim(KafkaLog log, long beforeOffset) {
+    log.trim(Streams.CONTROL, beforeOffset);
+    return beforeOffset;
+  }
+
   /** The socket stands for a proxy, which holds the rest of a dead worker's request. */
   @Test
   void aPurgeClosesTheConnectionsOverWhichAnOldAppendCouldStillCome() throws Exception {

@@ -1,10 +1,14 @@
 package baton.server.kafka;
 
+import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LogUnavailable;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +27,9 @@ final class TopicWatch implements AutoCloseable {
   private volatile List<String> flaws = List.of();
   private volatile boolean appending;
 
+  /** That of the topic to which this process began to append. Null until it is known. */
+  private final AtomicReference<Uuid> firstId = new AtomicReference<>();
+
   TopicWatch(KafkaSettings settings, RenewableClient<Admin> admin) {
     this.settings = settings;
     this.admin = admin;
@@ -36,6 +43,24 @@ final class TopicWatch implements AutoCloseable {
     if (!known.isEmpty()) {
       throw new LogUnavailable(Topic.refusal(settings, known));
     }
+  }
+
+  /**
+   * Blocks. Call it just before a trim. Kafka takes that by the topic's name, which a restore may
+   * have given to another log while this process was paused.
+   */
+  void requireSameTopic() throws ExecutionException, InterruptedException {
+    if (!describe().topicId().equals(firstId.get())) {
+      throw new FatalException(
+          "The topic %s has been replaced since this process began to write to it. Start it again."
+              .formatted(settings.topic()));
+    }
+  }
+
+  private TopicDescription describe() throws ExecutionException, InterruptedException {
+    TopicDescription topic = Topic.describe(admin.get(), settings);
+    firstId.compareAndSet(null, topic.topicId());
+    return topic;
   }
 
   private void run() {
@@ -53,8 +78,7 @@ final class TopicWatch implements AutoCloseable {
   /** Without an answer the last one stands, so a failover delays no append. */
   private void check() throws InterruptedException {
     try {
-      List<String> found =
-          Topic.flaws(Topic.describe(admin.get(), settings), Topic.configOf(admin.get(), settings));
+      List<String> found = Topic.flaws(describe(), Topic.configOf(admin.get(), settings));
       admin.succeeded();
       if (found.equals(flaws)) {
         return;

@@ -30,6 +30,10 @@ public record ControllerHistory(List<Span> spans, RaftPosition committed) {
       return new Span(epoch, electedMillis, startOffset, offset);
     }
 
+    private boolean isSameElection(Span other) {
+      return epoch == other.epoch && electedMillis != 0 && electedMillis == other.electedMillis;
+    }
+
     private boolean isOtherElection(Span other) {
       return epoch == other.epoch
           && electedMillis != 0
@@ -95,6 +99,11 @@ public record ControllerHistory(List<Span> spans, RaftPosition committed) {
     return wouldOverwrite(other)
         || other.wouldOverwrite(this)
         || spans.stream().anyMatch(span -> other.spans.stream().anyMatch(span::isOtherElection));
+  }
+
+  /** Whether both logs have the same election, and so began as one. */
+  public boolean sharesAnElectionWith(ControllerHistory other) {
+    return spans.stream().anyMatch(span -> other.spans.stream().anyMatch(span::isSameElection));
   }
 
   /** Whether the other outline begins only after all of this one, so that nothing can tell. */
