@@ -22,7 +22,6 @@ import baton.steps.calls.BadCall;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -44,10 +43,11 @@ import java.util.function.LongSupplier;
  * those for which there was no room on the heap, are found by a sweep of the index.
  */
 final class EffectDeliveries {
-  private static final int MAX_NOTED_SENDERS = 1 << 17;
-
-  /** Bounds the entities and effects that one tick decodes. */
-  private static final int MAX_WORK_IN_A_TICK = 1 << 13;
+  /**
+   * Bounds the entities and effects that one tick decodes beside the noted ones. It is small, since
+   * a sweep may pass many that cannot be posted.
+   */
+  private static final int BACKGROUND_WORK_IN_A_TICK = NotedSends.WORK_IN_A_TICK / 4;
 
   private static final int CHARS_IN_A_UNIT_OF_WORK = 1_000;
 
@@ -58,8 +58,6 @@ final class EffectDeliveries {
 
   private static final long MILLIS_BETWEEN_REREADINGS = 1_000;
   private static final int FAILURES_BEFORE_EVICTION = 4;
-
-  private record Sender(StateKey name, long position) {}
 
   private record EffectClass(EffectQueue queue, EffectThrottle throttle, boolean hasReceiver) {}
 
@@ -80,7 +78,7 @@ final class EffectDeliveries {
   private final SplittableRandom random;
   private final Periodic rereading;
 
-  private final ArrayDeque<Sender> senders = new ArrayDeque<>();
+  private final NotedSends noted = new NotedSends(this::examineNoted);
   private final Map<String, EffectClass> classes = new TreeMap<>();
 
   /** What the queues hold, by sender and ID. */
@@ -145,9 +143,7 @@ final class EffectDeliveries {
   }
 
   void sent(StateKey name, long position) {
-    if (senders.size() < MAX_NOTED_SENDERS) {
-      senders.add(new Sender(name, position));
-    } else {
+    if (!noted.add(name, position)) {
       sweepWithin(MIN_MILLIS_BETWEEN_SWEEPS);
     }
   }
@@ -163,12 +159,8 @@ final class EffectDeliveries {
   /** Every transaction before that position is committed. */
   void tick(long durable) {
     durablePosition = durable;
-    workLeft = MAX_WORK_IN_A_TICK;
-    while (workLeft > 0 && !senders.isEmpty() && senders.getFirst().position < durablePosition) {
-      examineNoted(senders.remove());
-    }
-    // The rest takes a small share of each tick, since it may pass many that cannot be posted.
-    workLeft /= 4;
+    noted.tick(durablePosition, clock.now());
+    workLeft = BACKGROUND_WORK_IN_A_TICK;
     if (rereading.isDue(MILLIS_BETWEEN_REREADINGS)) {
       releaseAnswered();
     }
@@ -280,13 +272,17 @@ final class EffectDeliveries {
     }
   }
 
-  private void examineNoted(Sender sender) {
-    for (PendingEffect effect : unheldEffectsOf(sender.name)) {
-      boolean isNew = EffectIds.positionOf(effect.id()) == sender.position;
-      if (!hold(sender.name, effect, isNew) && isNew) {
+  private NotedSends.Cost examineNoted(NotedSends.Sends sends) {
+    List<PendingEffect> effects = reread(sends.sender());
+    int newWork = 0;
+    for (PendingEffect effect : unheldAmong(effects, sends.sender())) {
+      boolean isNew = sends.includes(EffectIds.positionOf(effect.id()));
+      if (!hold(sends.sender(), effect, isNew) && isNew) {
         classNamed(effect.name()).queue.overflowed(effect);
       }
+      newWork += isNew ? workOf(effect) : 0;
     }
+    return new NotedSends.Cost(workOf(effects), newWork);
   }
 
   private void examineSwept(StateKey sender) {
@@ -294,7 +290,9 @@ final class EffectDeliveries {
     if (lastSendPosition >= durablePosition) {
       sent(sender, lastSendPosition);
     }
-    List<PendingEffect> effects = new ArrayList<>(unheldEffectsOf(sender));
+    List<PendingEffect> all = reread(sender);
+    workLeft -= workOf(all);
+    List<PendingEffect> effects = new ArrayList<>(unheldAmong(all, sender));
     if (effects.size() > 1
         && classes.values().stream().anyMatch(each -> each.queue.hasOverflow())) {
       // In a fixed order, those that were evicted for failing would take all the room again.
@@ -308,21 +306,26 @@ final class EffectDeliveries {
     }
   }
 
-  private List<PendingEffect> unheldEffectsOf(StateKey sender) {
+  private List<PendingEffect> unheldAmong(List<PendingEffect> effects, StateKey sender) {
     Map<String, Delivery> deliveries = heldOf(sender);
-    return readableEffectsOf(sender).stream()
+    return effects.stream()
         .filter(effect -> EffectIds.positionOf(effect.id()) < durablePosition)
         .filter(effect -> !deliveries.containsKey(effect.id()))
         .toList();
   }
 
+  private static int workOf(List<PendingEffect> effects) {
+    return 1 + effects.stream().mapToInt(EffectDeliveries::workOf).sum();
+  }
+
+  private static int workOf(PendingEffect effect) {
+    return 1 + effect.sizeChars() / CHARS_IN_A_UNIT_OF_WORK;
+  }
+
   /** The effects of an entity that cannot be decoded stay pending, and hold up no others. */
   private List<PendingEffect> readableEffectsOf(StateKey sender) {
-    workLeft--;
     try {
-      List<PendingEffect> effects = effectsOf(sender);
-      effects.forEach(effect -> workLeft -= 1 + effect.sizeChars() / CHARS_IN_A_UNIT_OF_WORK);
-      return effects;
+      return effectsOf(sender);
     } catch (UnreadableState problem) {
       telemetry.count("effects_failed", 1);
       return List.of();
@@ -369,7 +372,7 @@ final class EffectDeliveries {
   /** Keeps what an operator has answered from counting as backlog until its next try. */
   private void releaseAnswered() {
     while (workLeft > 0 && !changedSenders.isEmpty()) {
-      rereadIfChanged(changedSenders.getFirst());
+      workLeft -= workOf(reread(changedSenders.getFirst()));
     }
     if (queuesHaveReleased) {
       queuesHaveReleased = false;
@@ -377,22 +380,24 @@ final class EffectDeliveries {
     }
   }
 
-  /**
-   * A sender is decoded once after each change, and not for each delivery, since it may have tens
-   * of thousands of effects.
-   */
-  private void rereadIfChanged(StateKey sender) {
+  /** Decodes a sender's effects, and releases those that are held but have been answered. */
+  private List<PendingEffect> reread(StateKey sender) {
+    List<PendingEffect> effects = readableEffectsOf(sender);
     if (changedSenders.remove(sender)) {
       Map<String, Delivery> answered = new HashMap<>(heldOf(sender));
-      readableEffectsOf(sender).forEach(effect -> answered.remove(effect.id()));
+      effects.forEach(effect -> answered.remove(effect.id()));
       answered.values().forEach(this::release);
       queuesHaveReleased |= !answered.isEmpty();
     }
+    return effects;
   }
 
   private void postWhatFits(EffectClass its) {
     while (its.throttle.mayPost() && its.queue.next() instanceof Delivery delivery) {
-      rereadIfChanged(delivery.sender);
+      // Once after each change, and not for each delivery, since it may have tens of thousands.
+      if (changedSenders.contains(delivery.sender)) {
+        var _ = reread(delivery.sender);
+      }
       if (delivery.isReleased) {
         continue;
       }

@@ -207,6 +207,23 @@ class EffectDeliveriesTest implements EffectReceivers {
     assertThat(posted).map(PendingEffect::name).contains("Charge");
   }
 
+  @Test
+  void theSendsOfASenderWithABacklogAreMergedAndDelayNoOtherClass() {
+    send("Mail", 10_000, "{}");
+    failEverythingFor(100);
+    decodings = 0;
+    for (int i = 0; i < 1_000; i++) {
+      send("Mail", 1, "{}");
+    }
+    deliveries.tick(2);
+    assertThat(decodings).isOne();
+
+    pending.add(new PendingEffect(EffectIds.of(1, 2, 0, "Mailer/m"), "Charge", "{}"));
+    deliveries.sent(MAILER, 2);
+    deliveries.tick(3);
+    assertThat(posted).map(PendingEffect::name).contains("Charge");
+  }
+
   @Override
   public boolean has(String effectName) {
     return true;
