@@ -34,6 +34,7 @@ import baton.engine.waits.PauseStage;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * What every member of a generation does, the leader included: it restores its partitions, starts
@@ -135,8 +136,9 @@ final class MemberRole {
     return going ? Optional.of(code) : Optional.empty();
   }
 
-  List<OverdueWork> overdue(int limit) {
-    return dispatcher.map(running -> running.oldest(limit)).orElse(List.of());
+  void findOverdue(int limit, Consumer<List<OverdueWork>> answer) {
+    dispatcher.ifPresentOrElse(
+        running -> running.findOldest(limit, answer), () -> answer.accept(List.of()));
   }
 
   List<EffectBacklog> effectBacklogs() {

@@ -320,12 +320,15 @@ public final class Worker {
     return roles.isInside() ? WorkerStatus.Phase.RECOVERING : WorkerStatus.Phase.JOINING;
   }
 
-  /** The oldest late timers and unanswered effects of its own entities. Empty unless it serves. */
-  public Optional<List<OverdueWork>> overdue(int limit) {
-    return roles
+  /**
+   * Finds the oldest late timers and unanswered effects of its own entities. It answers only while
+   * it serves.
+   */
+  public void findOverdue(int limit, Consumer<List<OverdueWork>> answer) {
+    roles
         .generation()
         .filter(Generation::isServing)
-        .map(generation -> generation.memberRole().overdue(limit));
+        .ifPresent(generation -> generation.memberRole().findOverdue(limit, answer));
   }
 
   /** Empty outside a generation. */

@@ -4,6 +4,7 @@ import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.port.ClusterMember;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +21,7 @@ import java.util.function.Consumer;
  * with a list. It is both ends of the exchange, and is for any thread.
  */
 public final class PeerQuery<Q, T> {
-  private static final long TIMEOUT_MILLIS = 2_000;
+  private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(2);
 
   /**
    * The form of the peer messages.
@@ -64,12 +65,16 @@ public final class PeerQuery<Q, T> {
   }
 
   public CompletableFuture<Answers<T>> ask(List<ClusterMember> members, Q question) {
+    return ask(members, question, USUAL_TIMEOUT);
+  }
+
+  public CompletableFuture<Answers<T>> ask(List<ClusterMember> members, Q question, Duration timeout) {
     long number = numbers.incrementAndGet();
     ByteWriter out = new ByteWriter().writeLong(format.questionTag).writeLong(number);
     byte[] peerMessage = out.writeBytes(format.question.encode(question)).toByteArray();
     Map<String, CompletableFuture<List<T>>> answersByName = new LinkedHashMap<>();
     for (ClusterMember member : members) {
-      answersByName.put(member.name(), expect(new OpenQuery(number, member.address())));
+      answersByName.put(member.name(), expect(new OpenQuery(number, member.address()), timeout));
       send(member.address(), peerMessage);
     }
     // The last answer comes on the thread that answers pings, which must not do the merging.
@@ -99,11 +104,11 @@ public final class PeerQuery<Q, T> {
   }
 
   /** Completes with null if no answer comes in time. */
-  private CompletableFuture<List<T>> expect(OpenQuery query) {
+  private CompletableFuture<List<T>> expect(OpenQuery query, Duration timeout) {
     CompletableFuture<List<T>> answer = new CompletableFuture<>();
     open.put(query, answer);
     return answer
-        .completeOnTimeout(null, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
         .whenComplete((_, _) -> open.remove(query));
   }
 

@@ -9,6 +9,8 @@ import baton.server.net.PeerQuery;
 import baton.steps.bytes.Tag;
 import java.util.Comparator;
 import java.util.List;
+import java.time.Duration;
+import java.util.stream.Stream;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -17,6 +19,9 @@ import java.util.function.BiConsumer;
  * Gathers from every member its oldest late timers and unanswered effects, when an operator asks.
  */
 final class PendingCollector {
+  /** Enough for a worker to decode some ten million effects. */
+  private static final Duration LONGEST_SEARCH = Duration.ofMinutes(1);
+
   private record Question(@Tag(1) int limit) {}
 
   /** An {@link OverdueWork} as it is sent, without nulls. */
@@ -67,25 +72,37 @@ final class PendingCollector {
           int limit = Math.clamp(question.limit(), 1, Admin.Pending.MAX);
           engine.post(
               worker ->
-                  worker
-                      .overdue(limit)
-                      .map(all -> all.stream().map(Item::of).toList())
-                      .map(items -> List.of(new Share(items, worker.status().effectBacklogs())))
-                      .ifPresent(answer));
+worker.findOverdue(limit, all -> {
+  List<Item> items = all.stream().map(Item::of).toList();
+  answer.accept(List.of(new Share(items, worker.status().effectBacklogs())));
+}));
         };
     query = new PeerQuery<>(FORMAT, responder, self, sender);
   }
 
+  /**
+   * A long search and a silent worker look alike, so each member is first asked for one item, which
+   * is quick. Only those that answer are then waited for.
+   */
   CompletableFuture<Admin.Pending> ask(List<ClusterMember> members, int limit) {
     return query
-        .ask(members, new Question(limit))
+        .ask(members, new Question(1))
+        .thenCompose(first -> askAllBut(first.silentWorkers(), members, limit));
+  }
+
+  private CompletableFuture<Admin.Pending> askAllBut(
+      List<String> silent, List<ClusterMember> members, int limit) {
+    List<ClusterMember> asked =
+        members.stream().filter(member -> !silent.contains(member.name())).toList();
+    return query
+        .ask(asked, new Question(limit), LONGEST_SEARCH)
         .thenApply(
             all ->
                 new Admin.Pending(
                     oldest(all.items(), limit),
                     EffectBacklog.sum(
                         all.items().stream().flatMap(share -> share.effectBacklogs.stream())),
-                    all.silentWorkers()));
+                    Stream.concat(silent.stream(), all.silentWorkers().stream()).toList()));
   }
 
   /** Returns false if the peer message is neither such a query nor its answer. */

@@ -13,7 +13,10 @@ import baton.engine.pending.PendingIndex;
 import baton.engine.pending.TimeIndex;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import baton.engine.cluster.pending.OverdueSearch.Entry;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -29,7 +32,9 @@ public final class PendingDispatcher implements PendingIndex.Observer {
   /** Wakes, or answers to one class of effect, that wait for their batches. */
   private static final int MAX_AT_ONCE = 1 << 14;
 
-  private record Entry(StateKey name, long timeMillis) {}
+  private static final int MAX_OPEN_SEARCHES = 16;
+
+  private record OpenSearch(OverdueSearch search, Consumer<List<OverdueWork>> answer) {}
 
   private final Scheduler scheduler;
   private final PendingIndex pending;
@@ -39,6 +44,7 @@ public final class PendingDispatcher implements PendingIndex.Observer {
   private final InternalCallSubmitter submitter;
   private final TimerWakes wakes;
   private final EffectDeliveries deliveries;
+  private final Queue<OpenSearch> searches = new ArrayDeque<>();
 
   private PendingDispatcher(
       int maxEffectsInFlight,
@@ -141,6 +147,9 @@ public final class PendingDispatcher implements PendingIndex.Observer {
    *     disk could show the loss of its transaction
    */
   public void tick(long notedPosition) {
+    if (searches.peek() instanceof OpenSearch first && first.search.step()) {
+      searches.remove().answer.accept(first.search.oldest());
+    }
     if (!leaderClock.isKnown()) {
       return; // The last batch may be so old that a request ID with its date has expired.
     }
@@ -171,17 +180,24 @@ public final class PendingDispatcher implements PendingIndex.Observer {
     deliveries.close();
   }
 
-  /** This worker's oldest timers that are past their time and effects that have no answer. */
-  public List<OverdueWork> oldest(int limit) {
-    List<OverdueWork> all = new ArrayList<>();
-    oldestIn(pending.timers(), nowMillis(), limit)
-        .forEach(entry -> all.add(wakes.describe(entry.name, entry.timeMillis)));
-    oldestIn(pending.senders(), Long.MAX_VALUE, limit)
-        .forEach(entry -> deliveries.describe(entry.name).stream().limit(limit).forEach(all::add));
-    return all.stream()
-        .sorted(Comparator.comparingLong(OverdueWork::sinceMillis))
-        .limit(limit)
-        .toList();
+  /**
+   * Finds this worker's oldest timers that are past their time and effects that have no answer. A
+   * long search goes on at each tick. It gives no answer if too many are open, or if the generation
+   * ends first.
+   */
+  public void findOldest(int limit, Consumer<List<OverdueWork>> answer) {
+    List<OverdueWork> timers =
+        oldestIn(pending.timers(), nowMillis(), limit).stream()
+            .map(entry -> wakes.describe(entry.name(), entry.timeMillis()))
+            .toList();
+    OverdueSearch search =
+        new OverdueSearch(
+            limit, timers, oldestIn(pending.senders(), Long.MAX_VALUE, limit), deliveries::describe);
+    if (search.step()) {
+      answer.accept(search.oldest());
+    } else if (searches.size() < MAX_OPEN_SEARCHES) {
+      searches.add(new OpenSearch(search, answer));
+    }
   }
 
   private Collection<Entry> oldestIn(TimeIndex index, long untilMillis, int limit) {
@@ -198,7 +214,7 @@ public final class PendingDispatcher implements PendingIndex.Observer {
                 (name, millis) -> newestFirst.add(new Entry(name, millis)));
         while (newestFirst.size() > limit) {
           newestFirst.remove();
-          toRank = TimeIndex.lastRankAt(newestFirst.element().timeMillis - 1);
+          toRank = TimeIndex.lastRankAt(newestFirst.element().timeMillis() - 1);
         }
       }
     }
