@@ -68,7 +68,8 @@ public final class PeerQuery<Q, T> {
     return ask(members, question, USUAL_TIMEOUT);
   }
 
-  public CompletableFuture<Answers<T>> ask(List<ClusterMember> members, Q question, Duration timeout) {
+  public CompletableFuture<Answers<T>> ask(
+      List<ClusterMember> members, Q question, Duration timeout) {
     long number = numbers.incrementAndGet();
     ByteWriter out = new ByteWriter().writeLong(format.questionTag).writeLong(number);
     byte[] peerMessage = out.writeBytes(format.question.encode(question)).toByteArray();

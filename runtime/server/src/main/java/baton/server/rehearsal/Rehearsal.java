@@ -63,6 +63,9 @@ public final class Rehearsal {
   private final CompilationMXBean jit = ManagementFactory.getCompilationMXBean();
   private Subject rehearsed;
 
+  /** The time of the tries that purges have ended since a rehearsal last came to its end. */
+  private Duration purgedTime = Duration.ZERO;
+
   private Rehearsal(RunningWorker worker, RehearsalSettings settings) {
     this.worker = worker;
     this.settings = settings;
@@ -128,7 +131,15 @@ public final class Rehearsal {
                   && !worker.backend().isDraining()
                   && worker.backend().program() == program
                   && !copies.hasQueuedThreads();
-      if (rehearse(program, new Pace(isUndisturbed, () -> engineTimes.read().queued()))) {
+      Pace pace = new Pace(isUndisturbed, () -> engineTimes.read().queued());
+      boolean hasEnded = rehearse(program, pace);
+      if (!hasEnded && copies.hasQueuedThreads()) {
+        // Otherwise periodic purges could have it begin anew for ever.
+        purgedTime = purgedTime.plusNanos(pace.activeNanos());
+        hasEnded = purgedTime.compareTo(settings.longest()) >= 0;
+      }
+      if (hasEnded) {
+        purgedTime = Duration.ZERO;
         rehearsed = present;
       }
       return present.equals(rehearsed);

@@ -7,13 +7,13 @@ import baton.engine.cluster.port.ClusterMember;
 import baton.server.http.backend.Admin;
 import baton.server.net.PeerQuery;
 import baton.steps.bytes.Tag;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.time.Duration;
-import java.util.stream.Stream;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * Gathers from every member its oldest late timers and unanswered effects, when an operator asks.
@@ -72,10 +72,12 @@ final class PendingCollector {
           int limit = Math.clamp(question.limit(), 1, Admin.Pending.MAX);
           engine.post(
               worker ->
-worker.findOverdue(limit, all -> {
-  List<Item> items = all.stream().map(Item::of).toList();
-  answer.accept(List.of(new Share(items, worker.status().effectBacklogs())));
-}));
+                  worker.findOverdue(
+                      limit,
+                      all -> {
+                        List<Item> items = all.stream().map(Item::of).toList();
+                        answer.accept(List.of(new Share(items, worker.status().effectBacklogs())));
+                      }));
         };
     query = new PeerQuery<>(FORMAT, responder, self, sender);
   }

@@ -63,6 +63,7 @@ final class PurgeSchedule implements Runnable {
   private long nextHorizonNanos = System.nanoTime() + HORIZON_PERIOD.toNanos();
   private long nextRenewalNanos = System.nanoTime();
   private long nextStoreTryNanos = System.nanoTime();
+  private long copiesPurgedNanos = System.nanoTime();
 
   PurgeSchedule(
       EngineThread engine,
@@ -134,6 +135,11 @@ final class PurgeSchedule implements Runnable {
       renewLog();
     }
     Duration period = periodFor(disk.sizeBytes());
+    // By a clock of its own, since a store that compacts by itself is never due.
+    if (System.nanoTime() - copiesPurgedNanos >= period.toNanos()) {
+      purger.purgeCopies();
+      copiesPurgedNanos = System.nanoTime();
+    }
     if (disk.timeSinceFullCompaction().compareTo(period) >= 0
         && System.nanoTime() - nextStoreTryNanos >= 0) {
       nextStoreTryNanos = System.nanoTime() + period.toNanos();

@@ -61,6 +61,7 @@ final class Purger {
   private final DroppedValueRemover droppedValues;
   private final FeedStarts feedStarts;
   private final ReentrantLock copies = new ReentrantLock(/* fair= */ true);
+  private final RecentCalls recentCalls = new RecentCalls();
   private String latestId;
   private CompletableFuture<String> latest = CompletableFuture.completedFuture("");
 
@@ -77,6 +78,29 @@ final class Purger {
   /** Whoever keeps copies of entities holds this, and lets go as soon as a purge waits for it. */
   ReentrantLock copies() {
     return copies;
+  }
+
+  /** A rehearsal may write these to its files, so every purge empties them. */
+  RecentCalls recentCalls() {
+    return recentCalls;
+  }
+
+  /** Ends a rehearsal that is under way, and forgets the calls that a later one would imitate. */
+  void purgeCopies() throws InterruptedException {
+    if (isPurging()) {
+      recentCalls.clear(); // That purge keeps rehearsals out, and may hold the lock for hours.
+      return;
+    }
+    copies.lockInterruptibly();
+    try {
+      recentCalls.clear();
+    } finally {
+      copies.unlock();
+    }
+  }
+
+  private synchronized boolean isPurging() {
+    return !latest.isDone();
   }
 
   synchronized CompletableFuture<String> purge(String id, Admin.PurgeScope scope) {
@@ -97,6 +121,7 @@ final class Purger {
             () -> {
               copies.lock();
               try {
+                recentCalls.clear();
                 if (includesLog && log.bucket().isPresent()) {
                   checkBucket(scope == Admin.PurgeScope.LOG_AND_CLAIMED_BUCKET);
                 }

@@ -20,6 +20,10 @@ final class RecentCalls {
     }
   }
 
+  void clear() {
+    IntStream.range(0, COUNT).forEach(slot -> calls.set(slot, null));
+  }
+
   List<byte[]> all() {
     return IntStream.range(0, COUNT).mapToObj(calls::get).filter(Objects::nonNull).toList();
   }

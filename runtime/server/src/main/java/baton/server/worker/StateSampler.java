@@ -201,7 +201,7 @@ public final class StateSampler {
           }
           int fairCount = MAX_KEYS_IN_AN_ANSWER / Math.max(1, sample.size());
           int maxCount = Math.clamp(question.maxOfAType(), 0, fairCount);
-          answer.accept(sample.values().stream().map(each -> each.keys(maxCount)).toList());
+          answer.accept(sample.values().stream().map(each -> each.keysIn(disk, maxCount)).toList());
         });
   }
 
@@ -244,21 +244,21 @@ public final class StateSampler {
         && StateKey.decode(change.key()) instanceof StateKey key
         && key.isEntity()
         && key.key().length() <= MAX_KEY_CHARS) {
-      found.computeIfAbsent(key.typeName(), Reservoir::new).add(key.key());
+      found.computeIfAbsent(key.typeName(), Reservoir::new).add(change.key());
     }
   }
 
   /** A uniform sample of the keys of one class. */
   private static final class Reservoir {
     private final String typeName;
-    private final List<String> keys = new ArrayList<>();
+    private final List<byte[]> keys = new ArrayList<>();
     private long count;
 
     Reservoir(String typeName) {
       this.typeName = typeName;
     }
 
-    void add(String key) {
+    void add(byte[] key) {
       long place = ThreadLocalRandom.current().nextLong(++count);
       if (keys.size() < KEYS_OF_A_TYPE) {
         keys.add(key);
@@ -267,9 +267,15 @@ public final class StateSampler {
       }
     }
 
-    Keys keys(int maxCount) {
-      return new Keys(
-          typeName, count, List.copyOf(keys.subList(0, Math.min(maxCount, keys.size()))));
+    /** Leaves out those deleted since the scan, since the asker may have purged its files. */
+    Keys keysIn(Disk disk, int maxCount) {
+      List<String> some =
+          keys.stream()
+              .filter(key -> disk.read(key) != null)
+              .limit(maxCount)
+              .map(key -> StateKey.decode(key).key())
+              .toList();
+      return new Keys(typeName, count, some);
     }
   }
 }

@@ -35,13 +35,13 @@ final class WorkerBackend implements Backend {
   private final Spans spans;
   private final AtomicInteger inInbox = new AtomicInteger();
   private final StallDetector stalls = new StallDetector();
-  private final RecentCalls recentCalls = new RecentCalls();
+  private final RecentCalls recentCalls;
 
   WorkerBackend(
       EngineThread engine,
       Departure departure,
       CodeVersions codeVersions,
-      Admin admin,
+      WorkerAdmin admin,
       ClusterAborts aborts,
       AbortTracer tracer,
       Spans spans) {
@@ -49,6 +49,7 @@ final class WorkerBackend implements Backend {
     this.aborts = aborts;
     this.tracer = tracer;
     this.admin = admin;
+    recentCalls = admin.purger().recentCalls();
     this.engine = engine;
     this.departure = departure;
     this.codeVersions = codeVersions;

@@ -2,6 +2,7 @@ package baton.engine.cluster.pending;
 
 import baton.abi.EntityType;
 import baton.engine.cluster.admission.AdmissionQueue;
+import baton.engine.cluster.pending.OverdueSearch.Entry;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.scheduling.Ready;
 import baton.engine.cluster.serving.Scheduler;
@@ -14,15 +15,14 @@ import baton.engine.pending.TimeIndex;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
 import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.function.Consumer;
-import baton.engine.cluster.pending.OverdueSearch.Entry;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * Fires the timers and delivers the effects of one worker's entities, from when a generation starts
@@ -192,7 +192,10 @@ public final class PendingDispatcher implements PendingIndex.Observer {
             .toList();
     OverdueSearch search =
         new OverdueSearch(
-            limit, timers, oldestIn(pending.senders(), Long.MAX_VALUE, limit), deliveries::describe);
+            limit,
+            timers,
+            oldestIn(pending.senders(), Long.MAX_VALUE, limit),
+            deliveries::describe);
     if (search.step()) {
       answer.accept(search.oldest());
     } else if (searches.size() < MAX_OPEN_SEARCHES) {
