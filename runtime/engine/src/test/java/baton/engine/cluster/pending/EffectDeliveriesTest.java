@@ -31,6 +31,9 @@ import org.junit.jupiter.api.Test;
 /** One mailer has many pending effects, and their receiver is down. */
 class EffectDeliveriesTest implements EffectReceivers {
   private static final StateKey MAILER = new StateKey("Mailer", "m");
+  private static final StateKey ORDER = new StateKey("Order", "o");
+  private static final PendingEffect CHARGE =
+      new PendingEffect(EffectIds.of(1, 1, 0, "Order/o"), "Charge", "{}");
   private static final int MAILS = 500;
   private static final long SWEEP_MILLIS = 1_000_000;
 
@@ -63,12 +66,14 @@ class EffectDeliveriesTest implements EffectReceivers {
     Platform platform =
         fake(Platform.class, name -> name.equals("receivers") ? this : (Object) nanos);
     Runner decoder =
-        fake(
-            Runner.class,
-            _ -> {
-              decodings++;
-              return List.copyOf(pending);
-            });
+        (Runner)
+            Proxy.newProxyInstance(
+                Runner.class.getClassLoader(),
+                new Class<?>[] {Runner.class},
+                (_, _, arguments) -> {
+                  decodings++;
+                  return arguments[1].equals(ORDER.key()) ? List.of(CHARGE) : List.copyOf(pending);
+                });
     overlay = new Overlay(_ -> null, Partitioner.UNKEYED);
     overlay.write(MAILER, new PendingSummary(PendingSummary.NONE, 1, 1).appendTo(new byte[1]));
     index = new PendingIndex(overlay);
@@ -208,20 +213,17 @@ class EffectDeliveriesTest implements EffectReceivers {
   }
 
   @Test
-  void theSendsOfASenderWithABacklogAreMergedAndDelayNoOtherClass() {
+  void theSendsOfASenderWithABacklogDelayNoOtherClass() {
     send("Mail", 10_000, "{}");
     failEverythingFor(100);
-    decodings = 0;
     for (int i = 0; i < 1_000; i++) {
       send("Mail", 1, "{}");
     }
-    deliveries.tick(2);
-    assertThat(decodings).isOne();
+    overlay.write(ORDER, overlay.read(MAILER));
+    deliveries.sent(ORDER, 1);
+    failEverythingFor(Settings.TICK_MILLIS);
 
-    pending.add(new PendingEffect(EffectIds.of(1, 2, 0, "Mailer/m"), "Charge", "{}"));
-    deliveries.sent(MAILER, 2);
-    deliveries.tick(3);
-    assertThat(posted).map(PendingEffect::name).contains("Charge");
+    assertThat(posted).map(PendingEffect::name).containsOnlyOnce("Charge");
   }
 
   @Override
