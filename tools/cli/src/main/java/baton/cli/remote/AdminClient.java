@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -64,6 +65,9 @@ final class AdminClient {
   private final List<URI> workers;
   private final FoundSecrets secrets = new FoundSecrets();
 
+  /** Null if a request ends as soon as no worker takes a connection. */
+  private PrintWriter restartNotices;
+
   /** The index of the worker that answered last, with which the next request begins. */
   private volatile int answeringWorker;
 
@@ -85,6 +89,14 @@ final class AdminClient {
   /** For what only that worker can do. */
   AdminClient at(URI worker, Duration timeout) {
     return new AdminClient(settings, timeout, List.of(worker));
+  }
+
+  /**
+   * Makes it keep trying until the timeout while no worker takes a connection, and say so there.
+   */
+  AdminClient outlastingRestarts(PrintWriter notices) {
+    restartNotices = notices;
+    return this;
   }
 
   List<URI> workers() {
@@ -177,10 +189,13 @@ final class AdminClient {
         } catch (IOException e) {
           requireWorkingTls(e, worker);
           unreachableInARow = e instanceof ConnectException ? unreachableInARow + 1 : 0;
-          if (unreachableInARow == workers().size()) {
+          boolean isLate = Instant.now().isAfter(deadline);
+          if (unreachableInARow >= workers().size() && (isLate || restartNotices == null)) {
             throw new UsageException("Cannot connect to " + worker + ".", e);
-          } else if (Instant.now().isAfter(deadline)) {
+          } else if (isLate) {
             throw new UsageException("Gave up on " + worker + ": " + e.getMessage() + ".", e);
+          } else if (unreachableInARow == workers().size()) {
+            restartNotices.println("baton: cannot connect to " + worker + "; trying again");
           }
         }
         Thread.sleep(PAUSE);

@@ -34,7 +34,9 @@ public final class AnswerCommand implements Callable<Integer> {
     String path =
         "/v1/admin/effects/" + InspectCommand.pathOf(entity) + "/" + AdminClient.encode(effectId);
     String reply =
-        new AdminClient(connection).postOnce(path, json.getBytes(StandardCharsets.UTF_8));
+        new AdminClient(connection)
+            .outlastingRestarts(spec.commandLine().getErr())
+            .postOnce(path, json.getBytes(StandardCharsets.UTF_8));
     spec.commandLine().getOut().println(PrintedText.ofJson(reply));
     return 0;
   }

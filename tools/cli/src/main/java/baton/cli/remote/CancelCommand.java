@@ -29,7 +29,10 @@ public final class CancelCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     String path = "/v1/admin/runs/" + InspectCommand.pathOf(run) + "/cancel";
-    String reply = new AdminClient(connection).postOnce(force ? path + "?force" : path);
+    String reply =
+        new AdminClient(connection)
+            .outlastingRestarts(spec.commandLine().getErr())
+            .postOnce(force ? path + "?force" : path);
     spec.commandLine().getOut().println(PrintedText.ofJson(reply));
     return 0;
   }

@@ -88,7 +88,7 @@ public final class EachCommand implements Callable<Integer> {
       throw new UsageException("--rate must be a number above zero.");
     }
     ClientSettings settings = connection.settings(TokenFiles.CALL_VARIABLE);
-    AdminClient cluster = new AdminClient(connection, settings);
+    AdminClient cluster = clientWith(settings);
     BulkJob job;
     try {
       job = jobOf(cluster, names[0], names[1]);
@@ -195,7 +195,7 @@ public final class EachCommand implements Callable<Integer> {
   private List<String> keysOf(String className) throws IOException, InterruptedException {
     spec.commandLine().getErr().println("baton: listing " + className);
     ClientSettings settings = connection.settings(adminTokenFile, TokenFiles.ADMIN_VARIABLE);
-    KeyLister lister = new KeyLister(new AdminClient(connection, settings), className);
+    KeyLister lister = new KeyLister(clientWith(settings), className);
     List<String> keys = new ArrayList<>();
     while (lister.hasMore()) {
       keys.addAll(lister.next(Long.MAX_VALUE));
@@ -207,13 +207,16 @@ public final class EachCommand implements Callable<Integer> {
   private boolean exists(String className, BulkJob.Item item)
       throws IOException, InterruptedException {
     return file == null
-        && new AdminClient(
-                connection, connection.settings(adminTokenFile, TokenFiles.ADMIN_VARIABLE))
+        && clientWith(connection.settings(adminTokenFile, TokenFiles.ADMIN_VARIABLE))
             .has(
                 "/v1/admin/entities/"
                     + AdminClient.encode(className)
                     + "/"
                     + AdminClient.encode(item.key()));
+  }
+
+  private AdminClient clientWith(ClientSettings settings) {
+    return new AdminClient(connection, settings).outlastingRestarts(spec.commandLine().getErr());
   }
 
   private void check(BulkJob job, AdminClient cluster) {
