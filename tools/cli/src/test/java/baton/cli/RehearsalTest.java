@@ -8,13 +8,17 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -129,6 +133,51 @@ class RehearsalTest {
   }
 
   @Test
+  void aRehearsalAfterAPurgeDoesNotWriteAnErasedCall() throws Exception {
+    String secret = "ada@example.com";
+    String code =
+        """
+        import baton.*;
+
+        public class Member extends Entity {
+          private String address;
+
+          Member(String key) { super(key); }
+
+          @Workflow public static void join(String key) { new Member(key); }
+
+          @Workflow public int move(String to) { address = to; return 1; }
+        }
+        """;
+    Path source = Files.writeString(folder.resolve("Member.java"), code);
+    int port = FreePorts.run(1_000);
+    try (WorkerEndpoint worker = new WorkerEndpoint(port)) {
+      succeed(
+          "cluster up %s --dir DIR --port %d --workers 1 --worker-memory 2400 -- --set=slownessMillis=100000 --set=rehearsalSeconds=1"
+              .formatted(source, port));
+      call(worker, "{'id':'join','class':'Member','method':'join','args':['m']}");
+      String move = "{'id':'%d','class':'Member','key':'m','method':'move','args':['%s']}";
+      for (int id = 1; id <= 20; id++) {
+        call(worker, move.formatted(id, secret));
+      }
+      Await.until(() -> hasFileWith(secret));
+      call(worker, move.formatted(0, ""));
+      succeed("purge --dir DIR");
+
+      long earlierCount = warmCountOf("worker-0");
+      Files.writeString(source, code.replace("return 1", "return 2"));
+      succeed("deploy " + source + " --dir DIR");
+      Await.until(
+          () -> {
+            assertThat(hasFileWith(secret)).isFalse();
+            return warmCountOf("worker-0") > earlierCount;
+          });
+    } finally {
+      Commands.run("cluster", "down", "--dir", cluster());
+    }
+  }
+
+  @Test
   void aFileOfSamplesWithAWrongLineIsRefusedAtOnce() throws IOException {
     Path source = Files.writeString(folder.resolve("Till.java"), SOURCE);
     Path samples =
@@ -144,6 +193,19 @@ class RehearsalTest {
   private void awaitWarmAfter(long count) throws Exception {
     Await.until(() -> warmCountOf("worker-0") > count && warmCountOf("worker-1") > count);
     Await.until(() -> status().contains("Every worker is warm."));
+  }
+
+  private boolean hasFileWith(String text) throws IOException {
+    try (Stream<Path> files = Files.walk(cluster().resolve("worker-0"))) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".entries")).toList()) {
+        if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (NoSuchFileException | UncheckedIOException deletedMeanwhile) {
+      return false;
+    }
   }
 
   private long warmCountOf(String worker) throws IOException {
