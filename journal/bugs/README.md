@@ -8,6 +8,10 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Every worker read the control stream's tail, again and again](limits-2-all-workers-read-the-tail.md)
 - [A large cluster stopped itself about once a minute](dismissals-that-did-not-pay.md)
 - [Another call passed for a retry, and a retry for another call](retries-what-json-does-not-show.md)
+- [`baton pending --limit 1000` ended a worker](core-3-listing-what-is-pending.md)
+- [After a purge, a rehearsal wrote erased calls to disk again](tools-1-rehearsal-writes-erased-calls.md)
+- [A receiver that hung held up every other class of effect](core-1-a-backlog-holds-up-other-effects.md)
+- [`baton each` and `baton answer` quit while all workers restarted](commands-quit-while-workers-restart.md)
 - [A reply held something of its process, and the next replay stopped every worker](replay-replies-with-words-of-a-process.md)
 - [The digest of writes was computed in two ways](replay-two-ways-to-digest.md)
 - [A default method called `count` linked to a stand-in's inner method](replay-inner-names-of-stand-ins.md)
