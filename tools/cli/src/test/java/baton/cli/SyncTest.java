@@ -367,6 +367,22 @@ class SyncTest {
     assertThat(postgres.query("SELECT sum(extra) FROM baton.\"Card\"")).containsExactly("15");
   }
 
+  @Test
+  void aUniqueValueMayChangeHands() throws Exception {
+    try (DevProcess dev = new DevProcess(shop("$1"), data, QUICK)) {
+      commit(dev, "Shop", "pay", "ann", 1);
+      commit(dev, "Shop", "pay", "bob", 2);
+      syncOnce();
+      postgres.query("CREATE UNIQUE INDEX ON baton.\"Purse\" (abs(cents))");
+      commit(dev, "Shop", "pay", "ann", 1);
+      commit(dev, "Shop", "pay", "bob", -1);
+      syncOnce();
+    }
+
+    assertThat(postgres.query("SELECT * FROM baton.\"Purse\" ORDER BY key"))
+        .containsExactly("ann|-2", "bob|-1", "shop|3");
+  }
+
   /** A transaction that has its snapshot, and has yet to touch a table of entities. */
   private static Connection newReport() throws SQLException {
     Connection report = postgres.connect();

@@ -3,6 +3,7 @@ package baton.server.http;
 import static baton.server.http.RawClient.get;
 import static baton.server.http.RawClient.post;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
@@ -233,6 +234,17 @@ class SignInTest extends ServerFixture {
 
     assertThat(connect().ask(post("/v1/call/Echo/say", "[\"x\"]", as(CALL_TOKEN), id)).body())
         .contains("kept for a webhook or a signed-in user");
+  }
+
+  @Test
+  void knownIssueATokenThatKnowsAUsersDatedIdCanUseItUp() throws Exception {
+    String dated = DatedIds.of(1_800_000_000_000L, UUID.randomUUID());
+    String id = "Idempotency-Key: " + callOf(ada, dated).requestId();
+    backend.keepsCallGroups = false;
+
+    int status = statusOf(post("/v1/call/Echo/say", "[\"x\"]", as(CALL_TOKEN), id));
+
+    assertThatThrownBy(() -> assertThat(status).isEqualTo(400)).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -35,6 +35,9 @@ final class Session implements AutoCloseable {
   /** PostgreSQL's code for a transaction that should be tried again. */
   private static final String SERIALIZATION_FAILURE = "40001";
 
+  /** Its codes for two rows that a unique index, or an exclusion constraint, does not allow. */
+  private static final Set<String> CLASHES = Set.of("23505", "23P01");
+
   private final Connection connection;
   private final Statement statement;
   private final Statements sql;
@@ -114,11 +117,26 @@ final class Session implements AutoCloseable {
    * @param reloadedTypes those whose whole state has been staged, and not only its changes
    */
   void apply(Progress from, Progress to, Set<String> reloadedTypes) throws SQLException {
-    boolean keepsLayout = to.layout().equals(from.layout());
-    if (!keepsLayout) {
+    if (!to.layout().equals(from.layout())) {
       requireClaim();
       tables.prepare(from.layout(), to.layout());
     }
+    try {
+      commit(from, to, reloadedTypes, /* clearsFirst= */ false);
+    } catch (SQLException failure) {
+      if (!CLASHES.contains(String.valueOf(failure.getSQLState()))) {
+        throw failure;
+      }
+      // PostgreSQL checks a user's unique index after each row, and a value may have changed hands.
+      sql.run("ROLLBACK");
+      commit(from, to, reloadedTypes, /* clearsFirst= */ true);
+    }
+    staging.clear();
+  }
+
+  private void commit(Progress from, Progress to, Set<String> reloadedTypes, boolean clearsFirst)
+      throws SQLException {
+    boolean keepsLayout = to.layout().equals(from.layout());
     sql.run("BEGIN");
     String update =
         """
@@ -146,6 +164,9 @@ final class Session implements AutoCloseable {
       if (isReloaded) {
         tables.alter(from.layout(), table);
       }
+      if (clearsFirst) {
+        staging.clearUniqueValuesIn(table);
+      }
       staging.applyTo(table, isReloaded);
     }
     if (keepsLayout) {
@@ -154,7 +175,6 @@ final class Session implements AutoCloseable {
       new ViewChanges(sql, schema).apply(from.layout(), to.layout());
       tables.commit(from.layout(), to.layout(), positionTable);
     }
-    staging.clear();
   }
 
   /** It does not wait for a statement that is under way. */

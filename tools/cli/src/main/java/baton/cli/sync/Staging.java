@@ -130,6 +130,23 @@ final class Staging {
     }
   }
 
+  /**
+   * Empties, in the rows that will change, the columns that users have made unique. Deleting those
+   * rows instead could cascade to users' own tables.
+   */
+  void clearUniqueValuesIn(Layout.Table table) throws SQLException {
+    String target = identifier(schema) + "." + identifier(table.name());
+    List<String> columns = UsersObjects.uniqueColumnsOf(target, new Statements(statement));
+    if (!columns.isEmpty() && stages.get(table) instanceof Stage stage) {
+      statement.execute(
+          "UPDATE %s SET %s WHERE key IN (SELECT key FROM %s)"
+              .formatted(
+                  target,
+                  columns.stream().map(name -> identifier(name) + " = NULL").collect(joining(", ")),
+                  stage.name));
+    }
+  }
+
   void clear() throws SQLException {
     for (Stage stage : stages.values()) {
       if (!stage.kinds.isEmpty()) {

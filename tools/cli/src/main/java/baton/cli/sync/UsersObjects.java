@@ -26,6 +26,19 @@ final class UsersObjects {
     }
   }
 
+  /** Those in a unique index or an exclusion constraint, even within an expression, but the key. */
+  static List<String> uniqueColumnsOf(String table, Statements sql) throws SQLException {
+    return sql.textsOf(
+        """
+        SELECT DISTINCT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid
+          WHERE indrelid = %s::regclass AND (indisunique OR indisexclusion) AND attname <> 'key'
+            AND attnum > 0 AND NOT attnotnull AND (attnum = ANY (indkey) OR EXISTS (
+              SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
+                AND refobjid = attrelid AND refobjsubid = attnum))
+        """
+            .formatted(literal(table)));
+  }
+
   /** For when those columns have been dropped, and added again under their names. */
   static List<String> statementsThatRestore(String table, List<String> columns, Statements sql)
       throws SQLException {
