@@ -252,19 +252,12 @@ final class HttpRouter {
             OPERATORS,
             (exchange, path) -> aborts.trace(exchange, path.get(3), path.get(4), path.get(5))),
         page("v1/admin/application", OPERATORS, admin::application),
-        get(
+        ofClass(
             "v1/admin/entities/*/*",
-            OPERATORS,
             (exchange, path) -> admin.inspect(exchange, path.get(3), path.get(4))),
-        get("v1/admin/entities/*", OPERATORS, (exchange, path) -> feed.list(exchange, path.get(3))),
-        get(
-            "v1/admin/runs/*",
-            OPERATORS,
-            (exchange, path) -> feed.countRuns(exchange, path.get(3))),
-        get(
-            "v1/admin/history/*",
-            OPERATORS,
-            (exchange, path) -> feed.history(exchange, path.get(3))),
+        ofClass("v1/admin/entities/*", (exchange, path) -> feed.list(exchange, path.get(3))),
+        ofClass("v1/admin/runs/*", (exchange, path) -> feed.countRuns(exchange, path.get(3))),
+        ofClass("v1/admin/history/*", (exchange, path) -> feed.history(exchange, path.get(3))),
         get("v1/admin/feed", FEED_READERS_AND_OPERATORS, (exchange, _) -> feed.feed(exchange)),
         get(
             "v1/openapi.json",
@@ -276,6 +269,15 @@ final class HttpRouter {
             "console/*",
             ANYONE,
             (exchange, path) -> exchange.respond(ConsoleFiles.get(path.get(1)))));
+  }
+
+  /** An operator's route whose first star is an entity class. */
+  private Row ofClass(String pattern, Handler handler) {
+    return get(
+        pattern,
+        OPERATORS,
+        (exchange, path) ->
+            admin.withClass(exchange, path.get(3), () -> handler.handle(exchange, path)));
   }
 
   private List<Row> providerRoutes() {

@@ -282,6 +282,7 @@ class SignInTest extends ServerFixture {
     try {
       assertThat(statusOf(get("/v1/openapi.json", as(CALL_TOKEN)))).isEqualTo(503);
       assertThat(statusOf(post("/v1/check", batch, as(CALL_TOKEN)))).isEqualTo(503);
+      assertThat(statusOf(get("/v1/admin/entities/Student", as("a".repeat(32))))).isEqualTo(503);
     } finally {
       engine.interrupt();
     }

@@ -286,7 +286,6 @@ public final class AdminRoutes {
   public void inspect(HttpExchange exchange, String className, String keyInPath) {
     String key =
         keyInPath.isEmpty() ? new Query(exchange.head.uri(), "key").key(keyInPath) : keyInPath;
-    typeNamed(calls.program(), className);
     calls.submit(
         exchange,
         List.of(new Submission.Inspect(className, key)),
@@ -305,7 +304,19 @@ public final class AdminRoutes {
     return json(new Inspection(className + "/" + key, reply.body().length, new RawValue(state)));
   }
 
-  static EntityType typeNamed(Program program, String className) {
+  /** Runs a route about one class. Only a worker that has missed no deploy denies that class. */
+  public void withClass(HttpExchange exchange, String className, Runnable route) {
+    Program program = calls.program();
+    try {
+      var _ = typeNamed(program, className);
+    } catch (Refusal unknown) {
+      calls.respondIfCodeIsCurrent(exchange, program, Response.refusing(exchange.id, unknown));
+      return;
+    }
+    route.run();
+  }
+
+  private static EntityType typeNamed(Program program, String className) {
     return program.declaredTypes().stream()
         .filter(type -> type.name().equals(className))
         .findAny()

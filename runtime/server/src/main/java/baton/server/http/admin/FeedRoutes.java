@@ -123,7 +123,6 @@ public final class FeedRoutes {
   }
 
   public void list(HttpExchange exchange, String className) {
-    AdminRoutes.typeNamed(calls.program(), className);
     Query query = new Query(exchange.head.uri(), "cursor", "limit");
     int limit = (int) query.number("limit", 1, MAX_PAGE_KEYS).orElse(USUAL_PAGE_KEYS);
     // A place in the order, and after a dot the history that the page before was of.
@@ -190,7 +189,6 @@ public final class FeedRoutes {
 
   /** The latest requests that changed an entity. It runs the application's code, one at a time. */
   public void history(HttpExchange exchange, String className) {
-    AdminRoutes.typeNamed(calls.program(), className);
     String key =
         new Query(exchange.head.uri(), "key")
             .text("key")
