@@ -43,6 +43,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A worker of a copied log joined the original](vault-13-a-worker-of-a-copy-joins-the-original.md)
 - [A lost file was found late, and blocked its own repair](vault-11-a-lost-file-blocks-its-repair.md)
 - [Requests to the bucket hung, were cut off, or left copies](public-1-requests-to-the-bucket.md)
+- [Tests failed by chance on a crowded host](tests-that-failed-by-chance.md)
 
 ## The bugs of what 0.4.0 added
 

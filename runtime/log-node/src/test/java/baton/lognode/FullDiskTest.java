@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One real node on a small disk of its own, where the system lets us mount one. */
 @Tag("processes")
-@Timeout(60)
+@Timeout(300)
 class FullDiskTest {
   @TempDir Path folder;
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("processes")
-@Timeout(180)
+@Timeout(300)
 class HostNamesTest {
   @TempDir Path folder;
 

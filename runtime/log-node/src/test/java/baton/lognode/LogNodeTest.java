@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.port.FatalException;
-import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.KafkaSettings;
@@ -166,27 +165,13 @@ class LogNodeTest {
     KafkaSettings changed = nodes.settings("changed", new Properties());
     Topic.prepare(changed);
     try (KafkaLog log = new KafkaLog(changed)) {
-      awaitAppend(log, "");
+      List<byte[]> record = List.of(new byte[1]);
+      Writers.patiently(() -> log.append(Streams.CONTROL, record));
       nodes.configure("changed", "min.insync.replicas", "1");
-      awaitAppend(log, "min.insync.replicas must be at least 2");
+      Writers.awaitRefusal(
+          "min.insync.replicas must be at least 2", () -> log.append(Streams.CONTROL, record));
       nodes.configure("changed", "min.insync.replicas", "2");
-      awaitAppend(log, "");
-    }
-  }
-
-  /** Until one fails for that reason, or succeeds if there is none. */
-  private static void awaitAppend(KafkaLog log, String reason) throws InterruptedException {
-    for (; ; Thread.sleep(50)) {
-      try {
-        log.append(Streams.CONTROL, List.of(new byte[1]));
-        if (reason.isEmpty()) {
-          return;
-        }
-      } catch (LogUnavailable refused) {
-        if (!reason.isEmpty() && refused.getMessage().contains(reason)) {
-          return;
-        }
-      }
+      Writers.patiently(() -> log.append(Streams.CONTROL, record));
     }
   }
 

@@ -1,6 +1,7 @@
 package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import baton.command.Flags;
 import baton.command.UsageException;
@@ -151,7 +152,7 @@ final class LogNodes implements AutoCloseable {
   void awaitReady(int... nodes) throws InterruptedException {
     for (int node : nodes) {
       while (!readiness(node).equals("200 ready")) {
-        assertThat(processes[node].isAlive()).as("log node %d runs", node).isTrue();
+        requireRunning(node);
         Thread.sleep(100);
       }
     }
@@ -200,7 +201,7 @@ final class LogNodes implements AutoCloseable {
   void awaitServing(int... nodes) throws InterruptedException {
     for (int node : nodes) {
       while (!StatusServer.isServing(addresses.get(node))) {
-        assertThat(processes[node].isAlive()).as("log node %d runs", node).isTrue();
+        requireRunning(node);
         Thread.sleep(50);
       }
     }
@@ -213,7 +214,18 @@ final class LogNodes implements AutoCloseable {
       if (status.isPresent()) {
         return status.get();
       }
+      requireRunning(node);
     }
+  }
+
+  /** A wait for a node that has ended would only time out, and not say why. */
+  private void requireRunning(int node) {
+    assertThat(processes[node].isAlive())
+        .as(
+            () ->
+                "log node %d runs; it wrote:%n%s"
+                    .formatted(node, contentOf(folder.resolve(node + ".out").toFile())))
+        .isTrue();
   }
 
   /** Waits until one of these says that it leads the controllers, and returns it. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import baton.command.PeerFiles;
 import baton.command.TopicOptions;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -84,8 +86,9 @@ class SecureLogTest {
             .hasMessageNotContaining(SECRET);
       }
       try (KafkaLog log = new KafkaLog(nodes.settings("baton", client("password=wrong")))) {
-        assertThatThrownBy(new LogReader(log, Duration.ofSeconds(5))::head)
-            .hasMessageContaining("Invalid username or password");
+        LogReader reader = new LogReader(log, Duration.ofSeconds(5));
+        Writers.awaitRefusal(
+            "Invalid username or password", () -> fail("Admitted to " + reader.head()));
       }
     }
     assertThat(folder.resolve("0.out")).content().doesNotContain(SECRET);
@@ -143,7 +146,8 @@ class SecureLogTest {
         writers.assertNothingLost();
         PeerFiles files =
             CommandLine.populateCommand(new PeerFiles(), flags.toArray(String[]::new));
-        assertThat(firstBatches(nodes, Optional.of(files.load()))).isNotEmpty();
+        Optional<PeerTls> tls = Optional.of(files.load());
+        assertThat(onceConnected(() -> firstBatches(nodes, tls))).isNotEmpty();
         assertThatThrownBy(() -> firstBatches(nodes, Optional.empty()))
             .isInstanceOf(IOException.class);
         assertThat(certifiedStatus(nodes).quorum().addresses()).hasSize(3);
@@ -260,14 +264,33 @@ class SecureLogTest {
         tls,
         () -> status,
         asked -> ((BatchRequest) asked).stream().topicId().getBytes(UTF_8));
+    assertThat(onceConnected(() -> requestThroughATap(port, tls)))
+        .asString(UTF_8)
+        .isEqualTo("the-topic");
+  }
+
+  /** Not even a request that fails may be overheard. */
+  private static byte[] requestThroughATap(int port, Optional<PeerTls> tls) throws Exception {
     try (ServerSocket tap = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       FutureTask<String> overheard = new FutureTask<>(() -> relay(tap, port));
       Thread.ofPlatform().daemon().start(overheard);
       BatchRequest request = new BatchRequest(new StreamId("the-topic", 3), 0);
-      assertThat(StatusServer.request(Address.loopback(tap.getLocalPort()), tls, request, 10_000))
-          .asString(UTF_8)
-          .isEqualTo("the-topic");
-      assertThat(overheard.get()).doesNotContain("the-topic");
+      try {
+        return StatusServer.request(Address.loopback(tap.getLocalPort()), tls, request, 10_000);
+      } finally {
+        assertThat(overheard.get()).doesNotContain("the-topic");
+      }
+    }
+  }
+
+  /** A node hangs up on a slow handshake, so this asks again, as its peers do. */
+  private static byte[] onceConnected(Callable<byte[]> request) throws Exception {
+    for (; ; Thread.sleep(50)) {
+      try {
+        return request.call();
+      } catch (IOException hungUp) {
+        // The test's timeout ends this.
+      }
     }
   }
 
@@ -278,7 +301,13 @@ class SecureLogTest {
         Socket callee = new Socket(InetAddress.getLoopbackAddress(), port)) {
       Thread.ofVirtual()
           .start(
-              new FutureTask<>(() -> callee.getInputStream().transferTo(caller.getOutputStream())));
+              new FutureTask<>(
+                  () -> {
+                    callee.getInputStream().transferTo(caller.getOutputStream());
+                    caller
+                        .shutdownOutput(); // Or the caller would wait for a node that has hung up.
+                    return null;
+                  }));
       byte[] buffer = new byte[1 << 14];
       for (int count; (count = caller.getInputStream().read(buffer)) >= 0; ) {
         sent.append(new String(buffer, 0, count, ISO_8859_1));

@@ -43,13 +43,22 @@ class SlowLogTest {
       try (KafkaLog log = new KafkaLog(nodes.settings())) {
         int inARow = 0;
         long next = -1;
-        for (int tries = 0; tries < 30 && inARow < 2; tries++) {
+        List<Long> epochs = log.epochs();
+        for (int tries = 1; tries <= 30 && inARow < 2; tries++) {
+          boolean isElecting = false;
           try {
             long offset = log.append(Streams.CONTROL, List.of(new byte[1]))[0];
             inARow = offset == next ? inARow + 1 : 0;
             next = offset + 1;
           } catch (LogUnavailable late) {
             inARow = 0;
+            isElecting = late.getMessage().contains("have no leader");
+          }
+          // After a failover appends begin to learn anew, so only the tries since then count.
+          List<Long> earlier = epochs;
+          epochs = log.epochs();
+          if (isElecting || !epochs.equals(earlier)) {
+            tries = 0;
           }
         }
         assertThat(inARow).as("appends in a row that landed only once").isEqualTo(2);

@@ -3,7 +3,6 @@ package baton.lognode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.within;
 
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
@@ -25,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
@@ -51,6 +51,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class TopicOnKafkaTest {
   private static final List<Integer> WRITTEN = List.of(Streams.CONTROL, Streams.CODE);
+
+  /** Between the time of day and the monotonic clock, by which a reading goes on. */
+  private static final long DRIFT_MILLIS = 100;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
@@ -169,8 +172,7 @@ class TopicOnKafkaTest {
         new NewTopic("mine", 1, (short) 3).configs(Map.of("cleanup.policy", "compact"));
     assertThatThrownBy(() -> admin.createTopics(List.of(compacted)).all().get())
         .hasCauseInstanceOf(PolicyViolationException.class);
-    assertThat(LogClock.read(nodes.settings()).millis().orElseThrow())
-        .isCloseTo(System.currentTimeMillis(), within(5_000L));
+    assertReadsTheTimeOfDay(nodes.settings());
     assertThat(admin.listTopics().names().get()).containsExactly("baton");
     aWorkerReadsTheClocksWithoutTheStatusPorts("baton");
   }
@@ -201,14 +203,8 @@ class TopicOnKafkaTest {
           .all()
           .get();
 
-      assertThatThrownBy(
-              () -> {
-                for (int tenth = 0; tenth < 600; tenth++) {
-                  log.append(Streams.CONTROL, List.of(new byte[1]));
-                  Thread.sleep(100);
-                }
-              })
-          .hasMessageContaining("at least 3 replicas");
+      Writers.awaitRefusal(
+          "at least 3 replicas", () -> log.append(Streams.CONTROL, List.of(new byte[1])));
     }
   }
 
@@ -217,9 +213,22 @@ class TopicOnKafkaTest {
     Properties real = new Properties();
     real.put("bootstrap.servers", nodes.settings().bootstrapServers());
     var foreign = new KafkaSettings("127.0.0.1:" + LogNodes.freePorts(3), topic, real);
-    assertThat(LogClock.read(foreign).millis().orElseThrow())
-        .isCloseTo(System.currentTimeMillis(), within(5_000L));
-    assertThat(admin.listTopics().names().get()).contains(topic + "-clock");
+    assertReadsTheTimeOfDay(foreign);
+    while (!admin.listTopics().names().get().contains(topic + "-clock")) {
+      Thread.sleep(100); // The broker that is asked may be behind.
+    }
+  }
+
+  /** However late a node's answer arrives, it was given while the clock was being read. */
+  private static void assertReadsTheTimeOfDay(KafkaSettings settings) {
+    long beforeMillis;
+    OptionalLong reading;
+    do {
+      beforeMillis = System.currentTimeMillis();
+      reading = LogClock.read(settings).millis();
+    } while (reading.isEmpty());
+    assertThat(reading.getAsLong())
+        .isBetween(beforeMillis - DRIFT_MILLIS, System.currentTimeMillis() + DRIFT_MILLIS);
   }
 
   private void aWorkerWaitsForTheTopicAndDoesNotCreateIt() throws Exception {
@@ -242,9 +251,9 @@ class TopicOnKafkaTest {
       try (KafkaLog log = new KafkaLog(settings(topic))) {
         Writers.patiently(() -> log.append(Streams.CONTROL, List.of(new byte[1])));
         long written = topic.equals("new") ? 0 : 1;
-        assertThat(log.expirableEnds()).startsWith(written, written, 0);
+        assertThat(Writers.patiently(log::expirableEnds)).startsWith(written, written, 0);
         finishUpgrade(log);
-        assertThat(log.expirableEnds()).startsWith(written, written, 0);
+        assertThat(Writers.patiently(log::expirableEnds)).startsWith(written, written, 0);
         Writers.patiently(() -> log.append(Streams.CODE, List.of(new byte[1])));
       }
       nodes.configure(topic, "retention.ms", "1");

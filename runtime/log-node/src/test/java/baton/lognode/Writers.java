@@ -105,6 +105,22 @@ final class Writers implements AutoCloseable {
     }
   }
 
+  /**
+   * Repeats the call until the log refuses it for that reason. Any call may also be refused for an
+   * election or a timeout, so the first refusal proves nothing.
+   */
+  static void awaitRefusal(String reason, Runnable call) throws InterruptedException {
+    for (; ; Thread.sleep(50)) {
+      try {
+        call.run();
+      } catch (LogUnavailable refused) {
+        if (refused.getMessage().contains(reason)) {
+          return;
+        }
+      }
+    }
+  }
+
   private void write(int stream, List<Acknowledged> record) {
     for (long last = System.nanoTime(); !closed; LockSupport.parkNanos(20_000_000)) {
       long value = values.incrementAndGet();

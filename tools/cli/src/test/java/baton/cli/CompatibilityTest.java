@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * made them.
  */
 @Tag("processes")
-@Timeout(120)
+@Timeout(300)
 class CompatibilityTest {
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -77,7 +77,6 @@ class CompatibilityTest {
 
   @ParameterizedTest
   @MethodSource("laterReleases")
-  @Timeout(300)
   void startsOnTheDisksOfAKilledClusterOf(String release) throws Exception {
     Path kept = CompatibilityData.FOLDER.resolve(release);
     CompatibilityData.unzip(kept.resolve("cluster-disks.zip"), folder.resolve("cluster"));

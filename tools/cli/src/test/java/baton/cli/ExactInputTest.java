@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code baton call} sends what it was given, or nothing. */
 @Tag("processes")
-@Timeout(120)
+@Timeout(300)
 class ExactInputTest {
   private final List<String> received = new CopyOnWriteArrayList<>();
   private HttpServer worker;

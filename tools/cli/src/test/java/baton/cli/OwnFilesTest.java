@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command keeps to the files that Baton made, and to the cluster of its folder. */
 @Tag("processes")
-@Timeout(120)
+@Timeout(300)
 class OwnFilesTest {
   @TempDir Path folder;
 

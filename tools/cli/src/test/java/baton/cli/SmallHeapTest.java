@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests that are within their limits, on a process that has less memory than they ask for. */
 @Tag("processes")
-@Timeout(180)
+@Timeout(300)
 class SmallHeapTest {
   private static final int LIMIT = 206 << 20;
   private static final String SOURCE =

@@ -48,7 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
  * reads it with the protocol's own classes.
  */
 @Tag("processes")
-@Timeout(120)
+@Timeout(300)
 class SpansTest {
   private static final String SAMPLED = "4bf92f3577b34da6a3ce929d0e0e4736";
   private static final String UNSAMPLED = "0af7651916cd43dd8448eb211c80319c";

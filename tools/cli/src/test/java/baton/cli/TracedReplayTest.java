@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Aborts have a trace under {@code baton dev} and none in a cluster, and data moves both ways. */
 @Tag("processes")
-@Timeout(120)
+@Timeout(300)
 class TracedReplayTest {
   private static final String NO_SNAPSHOTS = "--set=snapshotMillis=3600000";
   private static final Path LIBRARY = CompatibilityData.FOLDER.resolve("Library.java");

@@ -33,7 +33,6 @@ class WorkerEndpoint implements AutoCloseable {
     }
   }
 
-  /** Asks again after each 503, as a change of generation may give at any moment. */
   /** Sends one request with a user's token, once. */
   JsonNode callAs(String token, JsonNode request) throws Exception {
     var body = HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(List.of(request)));
@@ -44,6 +43,7 @@ class WorkerEndpoint implements AutoCloseable {
     return "http://127.0.0.1:" + port;
   }
 
+  /** Asks again after each 503, as a change of generation may give at any moment. */
   JsonNode get(String path) throws Exception {
     while (true) {
       JsonNode answer = send(to(path).header("Authorization", authorizationAt(port)));
