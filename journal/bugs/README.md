@@ -5,6 +5,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 
 ## The bugs of 0.4.0
 
+- [The Java client used only the first address of a name](retries-first-address.md)
 - [Every worker read the control stream's tail, again and again](limits-2-all-workers-read-the-tail.md)
 - [A large cluster stopped itself about once a minute](dismissals-that-did-not-pay.md)
 - [Another call passed for a retry, and a retry for another call](retries-what-json-does-not-show.md)

@@ -1,6 +1,7 @@
 package baton.client;
 
 import baton.Run;
+import java.net.InetAddress;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class BatonClient implements AutoCloseable {
   private static final int MAX_UNANSWERED = 100_000;
 
   private final ClientSettings settings;
+  private final NameRoutes routes;
   private final CallDispatcher dispatcher;
   private final TraceHeaders traceHeaders;
   private final Semaphore room = new Semaphore(MAX_UNANSWERED);
@@ -33,9 +35,14 @@ public final class BatonClient implements AutoCloseable {
   private HttpClient watchHttp;
 
   public BatonClient(ClientSettings settings) {
+    this(settings, InetAddress::getAllByName);
+  }
+
+  BatonClient(ClientSettings settings, NameRoutes.Resolver resolver) {
+    routes = new NameRoutes(resolver);
     this.settings = settings;
     traceHeaders = new TraceHeaders(settings.tracing);
-    dispatcher = new CallDispatcher(settings);
+    dispatcher = new CallDispatcher(settings, routes);
   }
 
   /** A client with no token, for workers such as "http://127.0.0.1:8080". */
@@ -71,7 +78,7 @@ public final class BatonClient implements AutoCloseable {
 
   /** Follows the result of a read-only workflow. It connects when it is first asked for one. */
   public synchronized <R> ResultWatch<R> watch(Call<R> read) {
-    ResultWatch<R> watch = new ResultWatch<>(read, settings, watchHttp(), watches::remove);
+    ResultWatch<R> watch = new ResultWatch<>(read, settings, routes, watchHttp(), watches::remove);
     watches.add(watch);
     return watch;
   }
@@ -89,7 +96,7 @@ public final class BatonClient implements AutoCloseable {
    * @throws Unreachable if no worker has answered for as long as the client's deadline
    */
   public <R> RunState<R> awaitEnd(Run<R> run, Duration patience) throws InterruptedException {
-    return new RunPoller<>(run, settings, this::watchHttp).await(patience);
+    return new RunPoller<>(run, settings, routes, this::watchHttp).await(patience);
   }
 
   /** Closes its watches, and waits for the calls in flight to end. */
@@ -101,6 +108,7 @@ public final class BatonClient implements AutoCloseable {
       room.acquireUninterruptibly(MAX_UNANSWERED);
       dispatcher.stop();
       CallDispatcher.closeSoon(watchHttp);
+      routes.close();
       room.release(MAX_UNANSWERED);
     }
   }
@@ -109,7 +117,7 @@ public final class BatonClient implements AutoCloseable {
     if (isClosed) {
       throw new IllegalStateException("the client is closed");
     } else if (watchHttp == null) {
-      watchHttp = settings.newHttpClient();
+      watchHttp = settings.newHttpClient(HttpClient.Version.HTTP_1_1, routes);
     }
     return watchHttp;
   }

@@ -45,6 +45,7 @@ final class CallDispatcher {
   private static final String OLDEST_ID = "00000000-0001-7000-8000-000000000000";
 
   private final ClientSettings settings;
+  private final NameRoutes routes;
   private volatile HttpClient http;
   private final WorkerRotation rotation;
   private final ExecutorService threads = Executors.newCachedThreadPool(CallDispatcher::daemon);
@@ -60,9 +61,10 @@ final class CallDispatcher {
   private final Object horizonLock = new Object();
   private volatile boolean hasAskedForHorizon;
 
-  CallDispatcher(ClientSettings settings) {
+  CallDispatcher(ClientSettings settings, NameRoutes routes) {
+    this.routes = routes;
     this.settings = settings;
-    http = settings.newHttpClient(HttpClient.Version.HTTP_2);
+    http = settings.newHttpClient(HttpClient.Version.HTTP_2, routes);
     rotation = new WorkerRotation(settings.workers);
   }
 
@@ -122,12 +124,14 @@ final class CallDispatcher {
 
   /** Returns whether the worker answered. If none does, the calls will report what is wrong. */
   private boolean asksForHorizon(URI worker, long timeoutMillis) {
+    long startNanos = System.nanoTime();
     try {
       HttpRequest lookUp = settings.request(worker, "/v1/requests/" + OLDEST_ID).build();
       RequestId.noteHorizon(
           parse(exchange(lookUp, timeoutMillis, line -> {}).body()).path("horizon").asLong());
       return true;
     } catch (RuntimeException unanswered) {
+      routes.passOver(worker, startNanos, false);
       return false;
     }
   }
@@ -173,10 +177,14 @@ final class CallDispatcher {
           open,
           worker,
           exchange(request.build(), timeoutMillis, line -> receiveLine(open, worker, line)));
+      if (batch.stream().noneMatch(delivery -> delivery.answer.isDone())) {
+        routes.passOver(worker, startNanos, true);
+      }
     } catch (RuntimeException e) {
       Throwable cause = e instanceof CompletionException ? e.getCause() : e;
       Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
       rotation.rest(worker, REST.plus(waited.multipliedBy(4)));
+      routes.passOver(worker, startNanos, false);
       String obstacle = obstacleToConnecting(cause, worker);
       String problem = obstacle != null ? obstacle : worker + ": " + cause;
       for (InFlightCall delivery : open) {
@@ -236,7 +244,7 @@ final class CallDispatcher {
    */
   private synchronized void dropConnections(HttpClient suspect) {
     if (http == suspect) {
-      http = settings.newHttpClient(HttpClient.Version.HTTP_2);
+      http = settings.newHttpClient(HttpClient.Version.HTTP_2, routes);
     }
   }
 
@@ -334,7 +342,7 @@ final class CallDispatcher {
     }
   }
 
-  private static Thread daemon(Runnable work) {
+  static Thread daemon(Runnable work) {
     Thread thread = new Thread(work, "baton-client");
     thread.setDaemon(true);
     return thread;

@@ -24,7 +24,7 @@ import javax.net.ssl.TrustManagerFactory;
 
 /** How to reach a cluster. Each {@code with} method returns a changed copy. */
 public final class ClientSettings {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
   final List<URI> workers;
   final Duration deadline;
@@ -120,14 +120,18 @@ public final class ClientSettings {
 
   /** An HTTP client with these settings, for routes that {@link BatonClient} does not cover. */
   public HttpClient newHttpClient() {
-    return newHttpClient(HttpClient.Version.HTTP_1_1);
+    return builderOf(HttpClient.Version.HTTP_1_1).build();
   }
 
   /** One that prefers HTTP/2 still speaks HTTP/1.1 to a worker or a proxy that declines. */
-  HttpClient newHttpClient(HttpClient.Version version) {
+  HttpClient newHttpClient(HttpClient.Version version, NameRoutes routes) {
+    return builderOf(version).proxy(routes).build();
+  }
+
+  private HttpClient.Builder builderOf(HttpClient.Version version) {
     HttpClient.Builder builder =
         HttpClient.newBuilder().version(version).connectTimeout(CONNECT_TIMEOUT);
-    return (tls == null ? builder : builder.sslContext(tls)).build();
+    return tls == null ? builder : builder.sslContext(tls);
   }
 
   /** A request to one of the workers, with the token. */

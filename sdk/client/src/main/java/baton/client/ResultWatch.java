@@ -17,16 +17,24 @@ public final class ResultWatch<R> implements AutoCloseable {
   private final String path;
   private final ClientSettings settings;
   private final HttpClient http;
+  private final NameRoutes routes;
   private final WorkerRotation rotation;
   private final Consumer<ResultWatch<R>> onClose;
   private WatchConnection connection;
+  private URI worker;
+  private long connectedNanos;
   private boolean isClosed;
   private Reply last;
 
   ResultWatch(
-      Call<R> read, ClientSettings settings, HttpClient http, Consumer<ResultWatch<R>> onClose) {
+      Call<R> read,
+      ClientSettings settings,
+      NameRoutes routes,
+      HttpClient http,
+      Consumer<ResultWatch<R>> onClose) {
     this.read = read;
     this.settings = settings;
+    this.routes = routes;
     this.http = http;
     this.onClose = onClose;
     path = read.watchPath();
@@ -59,6 +67,7 @@ public final class ResultWatch<R> implements AutoCloseable {
         retries = null;
       } catch (IOException broken) {
         disconnect();
+        routes.passOver(worker, connectedNanos, false);
         retries = retries == null ? new RetrySchedule(settings.deadline) : retries;
         long waitMillis = retries.nextWaitMillis();
         if (waitMillis < 0) {
@@ -89,7 +98,8 @@ public final class ResultWatch<R> implements AutoCloseable {
     if (isClosed) {
       throw new CancellationException("the watch is closed");
     } else if (connection == null) {
-      URI worker = rotation.pick();
+      worker = rotation.pick();
+      connectedNanos = System.nanoTime();
       HttpRequest.Builder request = settings.request(worker, path);
       if (read.exact() != null) {
         request.header("Baton-Exact", read.exact());

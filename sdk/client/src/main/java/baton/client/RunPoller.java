@@ -30,13 +30,15 @@ final class RunPoller<R> {
   /** It throws once the client is closed, which ends a wait. */
   private final Supplier<HttpClient> http;
 
+  private final NameRoutes routes;
   private final WorkerRotation rotation;
   private final Class<?> runClass;
   private final JavaType resultType;
   private final String path;
 
-  RunPoller(Run<R> run, ClientSettings settings, Supplier<HttpClient> http) {
+  RunPoller(Run<R> run, ClientSettings settings, NameRoutes routes, Supplier<HttpClient> http) {
     this.settings = settings;
+    this.routes = routes;
     this.http = http;
     rotation = new WorkerRotation(settings.workers);
     runClass = run.getClass();
@@ -56,14 +58,17 @@ final class RunPoller<R> {
     while (true) {
       long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       long leftMillis = Math.max(0, patienceMillis - waitedMillis);
+      URI worker = rotation.pick();
+      long attemptNanos = System.nanoTime();
       try {
-        RunState<R> state = ask(Math.min(leftMillis, LONGEST_WAIT_MILLIS));
+        RunState<R> state = ask(worker, Math.min(leftMillis, LONGEST_WAIT_MILLIS));
         if (state.hasEnded() || leftMillis == 0) {
           return state;
         }
         retries = null;
         Thread.sleep(PAUSE_MILLIS);
       } catch (IOException failure) {
+        routes.passOver(worker, attemptNanos, false);
         retries = retries == null ? new RetrySchedule(settings.deadline) : retries;
         long backoffMillis = retries.nextWaitMillis();
         if (backoffMillis < 0) {
@@ -74,8 +79,7 @@ final class RunPoller<R> {
     }
   }
 
-  private RunState<R> ask(long waitMillis) throws IOException, InterruptedException {
-    URI worker = rotation.pick();
+  private RunState<R> ask(URI worker, long waitMillis) throws IOException, InterruptedException {
     String wait = "&wait=" + waitMillis / 1_000.0;
     var pending =
         http.get()
