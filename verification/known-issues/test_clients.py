@@ -60,6 +60,73 @@ def test_a_retry_is_told_from_another_call_by_every_worker_and_after_a_replay(co
         promise(alone == first, f"a retry that names no sets got {alone}")
 
 
+def test_the_java_client_passes_every_shape_of_parameter_list_and_all_up_to_each_limit(control):
+    sources = app("""
+      public static class Till extends Entity {
+        Till(String key) { super(key); }
+        @Workflow public int plus(int more) { return key().length() + more; }
+      }
+      public record Link(Link next) {}
+      @Workflow public static void open(String key) { new Till(key); }
+      @Workflow public static int none() { return 0; }
+      @Workflow public static String six(byte a, short b, char c, float d, boolean e, Long f) { return "" + a + b + c + d + e + f; }
+      @Workflow public static int seven(int a, int b, int c, int d, int e, int f, int g) { return a + b + c + d + e + f + g; }
+      @Workflow public static String rest(int first, String... others) { return first + Arrays.toString(others); }
+      @Workflow public static String maybe(Optional<String> a, int b, OptionalInt c) { return "" + a + b + c; }
+      @Workflow public static <T extends BigDecimal> int bounded(T one, List<? extends T> more) { return more.size(); }
+      @Workflow public static int length(String text) { return text.length(); }
+      @Workflow public static BigInteger number(BigInteger same) { return same; }
+      @Workflow public static int depth(Link link) { int n = 0; for (; link != null; link = link.next()) n++; return n; }
+      @Workflow public static Link chain(int depth) { Link link = null; while (depth-- > 0) link = new Link(link); return link; }
+      @Workflow public static String text(int length) { return "x".repeat(length); }
+    """)
+    site = Site(sources, heap_megabytes=2000).up()
+    jdk("javac", "-parameters", "-proc:none", "-cp", CLASS_PATH, "-d", "out", sources + "/shop/Shop.java", write("Main.java", """
+      import baton.client.*; import java.math.*; import java.util.*; import java.util.function.*; import shop.Shop;
+      public class Main {
+        static void expect(String what, Object wanted, Supplier<Object> attempt) {
+          Object got;
+          try { got = attempt.get(); } catch (RuntimeException e) { got = e; }
+          if (!(wanted instanceof Class<?> type ? type.isInstance(got) : Objects.equals(wanted, got)))
+            System.out.printf("%s gave %.200s%n", what, got);
+        }
+        public static void main(String[] words) throws Exception {
+          try (BatonClient c = BatonClient.connect(words[0])) {
+            String key = "k".repeat(1024);
+            Shop.Till till = Entities.named(Shop.Till.class, key);
+            var seven = new com.fasterxml.jackson.databind.ObjectMapper().readTree("[1,2,3,4,5,6,7]");
+            BigInteger longest = new BigInteger("9".repeat(10_000));
+            expect("none", 0, () -> c.call(Call.of(Shop::none)));
+            expect("six", "12c1.5truenull", () -> c.call(Call.of(Shop::six, (byte) 1, (short) 2, 'c', 1.5f, true, null)));
+            expect("seven", 28, () -> c.call(Call.named("Shop", null, "seven", seven)).asInt());
+            expect("varargs", "1[a, b]", () -> c.call(Call.of(Shop::rest, 1, new String[] {"a", "b"})));
+            expect("optionals", "Optional.empty1OptionalInt[2]",
+                () -> c.call(Call.of(Shop::maybe, Optional.empty(), 1, OptionalInt.of(2))));
+            expect("type variables", 1, () -> c.call(Call.of(Shop::<BigDecimal>bounded, BigDecimal.ONE, List.of(BigDecimal.TEN))));
+            expect("void", null, () -> c.call(Call.ofVoid(Shop::open, key)));
+            expect("the longest key", 1025, () -> c.call(Call.of(Shop.Till::plus, till, 1)));
+            expect("a bound target", 1026, () -> c.call(Call.of(till::plus, 2)));
+            expect("a longer key", Rejected.class, () -> c.call(Call.of(Shop.Till::plus, Entities.named(Shop.Till.class, key + "k"), 1)));
+            expect("1 MB", (1 << 20) - 4, () -> c.call(Call.of(Shop::length, "x".repeat((1 << 20) - 4))));
+            expect("over 1 MB", Rejected.class, () -> c.call(Call.of(Shop::length, "x".repeat(1 << 20))));
+            expect("10,000 digits", longest, () -> c.call(Call.of(Shop::number, longest)));
+            expect("more digits", Rejected.class, () -> c.call(Call.of(Shop::number, longest.add(BigInteger.ONE))));
+            expect("256 levels", 255, () -> c.call(Call.of(Shop::depth, Shop.chain(255))));
+            expect("more levels", IllegalArgumentException.class, () -> c.call(Call.of(Shop::depth, Shop.chain(256))));
+            expect("a result of 1,000 levels", 1000, () -> Shop.depth(c.call(Call.of(Shop::chain, 1000))));
+            expect("a deeper result", Aborted.class, () -> c.call(Call.of(Shop::chain, 1002)));
+            expect("a result of 16 MB", (16 << 20) - 2, () -> c.call(Call.of(Shop::text, (16 << 20) - 2)).length());
+            expect("a larger result", Aborted.class, () -> c.call(Call.of(Shop::text, 16 << 20)));
+            expect("more calls than a batch holds", 10_001,
+                () -> java.util.stream.Stream.generate(() -> c.submit(Call.of(Shop::length, "x")))
+                .limit(10_001).toList().stream().mapToInt(each -> each.join()).sum());
+          }
+        }
+      }"""))
+    problems = jdk("java", "-cp", "out:" + CLASS_PATH, "Main", site.url)
+    promise(not problems, " | ".join(problems.splitlines()))
+
+
 def types_of(schema, document):
     if "$ref" in schema:
         return types_of(document["components"]["schemas"][schema["$ref"].split("/")[-1]], document)
