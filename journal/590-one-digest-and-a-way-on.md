@@ -46,3 +46,10 @@ Owners keep a lane's results before the coordinator has checked them. So a lane 
 Those have one sum, and an address in it cannot be computed again. If such a batch differs, and holds one of the known causes, the replay reports it and goes on, but only on the JDK that ran it.
 The causes are a reply with an address, a parsed date or two empty arrays, a written entity with a view of a list, and one of over 8 MB, which would take too long to walk for each batch. Another difference in such a batch would be reported alike, and not told apart. The retry of such a request can have another address in its message.
 Asking the operator each time was rejected, since a rolling upgrade must survive a crash by itself.
+
+## What we checked
+
+- On 0.4.0, the comparison across processes finds each of the six bugs.
+- The six folders that the scripts left with 0.4.0 opened by themselves, with every acknowledged write.
+- Three workers went from 0.4.0 to this release under 16,529 such calls, with four kills of one worker and one of all. Every total was right, and no retry had another status, position or result. Twice a worker of 0.4.0 coordinated the replay and stopped, and a new one took over.
+  347 retries had other wording. Those that we looked at, in a shorter run at version 18, were all descriptions of empty arrays. That ends with a deploy by compiler version 4.
