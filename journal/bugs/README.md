@@ -7,6 +7,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 
 - [The Java client used only the first address of a name](retries-first-address.md)
 - [Every worker read the control stream's tail, again and again](limits-2-all-workers-read-the-tail.md)
+- [Accepted chains were held for 30 s, and their rate collapsed](ledger-1-accepted-chains-waited.md)
 - [A large cluster stopped itself about once a minute](dismissals-that-did-not-pay.md)
 - [Another call passed for a retry, and a retry for another call](retries-what-json-does-not-show.md)
 - [`baton pending --limit 1000` ended a worker](core-3-listing-what-is-pending.md)

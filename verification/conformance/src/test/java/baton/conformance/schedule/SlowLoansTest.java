@@ -44,6 +44,12 @@ class SlowLoansTest {
                   for (int n = 0; n < length; n++) sum ^= at(sum % 17 == 0 ? sum / 17 % 4 : sum / 17 % count).step();
                   return sum;
                 }
+                @Workflow public static void layRow(int first, int count) { for (int n = first; n < first + count; n++) lay(n, n); }
+                @Workflow public static int cross(int start, int count) {
+                  int sum = at(start).step();
+                  for (int n = 1; n <= 8; n++) sum ^= at(n == 3 ? start % 4 : sum / 16 % count).step();
+                  return sum;
+                }
                 @Workflow public static int walk(int length, int count) {
                   int sum = at(0).step();
                   for (int n = 0; n < length; n++) sum ^= at(sum % count).step();
@@ -82,6 +88,21 @@ class SlowLoansTest {
     return waitsOf(6_000, 100_000, _ -> Call.of("Stone", "walk", length, STONE_COUNT)).getMax();
   }
 
+  /** Each hot object has its own host, and all hosts' chains lead to the same cold objects. */
+  @Test
+  void chainsThroughSeveralHotObjectsDoNotSpoilEachOthersCohorts() {
+    int count = 100_000;
+    long waitMicros = 0;
+    for (int seed = 1; seed <= 3; seed++) {
+      fleet = new FleetSimulation(seed, STONES.program(), Settings.DEFAULT, 3, 20 * MILLI);
+      waitsOf(count / 1_000, 20, n -> Call.of("Stone", "layRow", 1_000 * n, 1_000));
+
+      waitMicros += waitsOf(8_000, 100_000, n -> Call.of("Stone", "cross", n, count)).getMax();
+    }
+
+    assertThat(waitMicros / 3).as("the mean of the longest waits").isLessThan(60 * SECOND);
+  }
+
   /** Hosts take the same objects from each other. The simulation gives up after two minutes. */
   @Test
   void knownIssueAFloodOfChainsThatCrossHotObjectsWaitsLong() {
@@ -110,13 +131,12 @@ class SlowLoansTest {
 
   /** On cold workers that are short of processors, one round trip takes about 200 ms. */
   @Test
-  void knownIssueABacklogWaitsLongWhereRoundTripsExceedTheWindowsTarget() {
+  void aBacklogEndsInTimeWhereRoundTripsExceedTheWindowsTarget() {
     assertThat(longestWaitOfABacklog(10 * MILLI)).as("the control").isLessThan(30 * SECOND);
 
     long wait = longestWaitOfABacklog(200 * MILLI);
 
-    assertThatThrownBy(() -> assertThat(wait).as("the longest wait").isLessThan(30 * SECOND))
-        .hasMessageContaining("the longest wait");
+    assertThat(wait).as("the longest wait").isLessThan(30 * SECOND);
   }
 
   private long longestWaitOfABacklog(long roundTripMicros) {
@@ -126,7 +146,7 @@ class SlowLoansTest {
 
   /** Sixteen workers with hubs stand for a thousand, where a loan lasts a quarter of a second. */
   @Test
-  void knownIssueRequestsThatShareFewColdObjectsThrash() {
+  void requestsThatShareFewColdObjectsDoNotThrash() {
     start(1, PATIENT.with("maxWorkersWithoutHubs", 1), 16, 60 * MILLI);
 
     double amongMany = meanWaitOfPairsAmong(STONE_COUNT);
@@ -138,9 +158,7 @@ class SlowLoansTest {
     assertThat(lastRun.counters().get("recalls"))
         .as("hosts pull objects from each other")
         .isGreaterThan(2_000);
-    assertThatThrownBy(
-            () -> assertThat(amongFew).as("the wait among few").isLessThan(2 * amongMany))
-        .hasMessageContaining("the wait among few");
+    assertThat(amongFew).as("the wait among few").isLessThan(2 * amongMany);
   }
 
   private double meanWaitOfPairsAmong(int count) {

@@ -111,7 +111,9 @@ final class BatchRunner {
 
   /** When the batch that has paused must go on. */
   long patienceEndNanos() {
-    return paused == null ? ActorContext.NEVER : paused.patienceEndNanos;
+    return paused == null
+        ? ActorContext.NEVER
+        : Math.min(paused.patienceEndNanos, cohorts.recallEndNanos());
   }
 
   List<HostBatch> takeClosed() {
@@ -269,14 +271,14 @@ final class BatchRunner {
    */
   private void runCohort(HostBatch batch) {
     boolean mayWait = parts.nowNanos < batch.patienceEndNanos;
-    if (mayWait && cohorts.isFetching()) {
+    if (mayWait && cohorts.isFetching(parts.nowNanos)) {
       return;
     }
     while (hasRoomIn(batch) && cohorts.next() instanceof Parcel parcel) {
       require(parcel.arrivedAtSeal <= batch.number, "a request came before its seal", parcel);
       HostRun.Verdict verdict = run.run(parcel, batch, batch.nextPosition());
       long addedBytes = run.takeAddedBytes();
-      if (verdict == HostRun.Verdict.MISSING && mayWait && cohorts.fetch(run)) {
+      if (verdict == HostRun.Verdict.MISSING && mayWait && cohorts.fetch(run, parts.nowNanos)) {
         pause(batch, SchedulerCounter.COHORT_FETCHES);
         return;
       } else if (verdict == HostRun.Verdict.MISSING && !mayWait && batch.usedCount > 0) {

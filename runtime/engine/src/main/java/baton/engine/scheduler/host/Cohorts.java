@@ -9,9 +9,11 @@ import baton.engine.scheduler.wire.Need;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 
 /**
  * The floor under a host's throughput. A strike is no help to a request whose keys change between
@@ -30,6 +32,9 @@ final class Cohorts {
   /** Requests that are in the minority get one part of the time for so many of the others. */
   private static final int MAJORITY_SHARES = 8;
 
+  /** A recall takes two round trips. One that takes longer waits for some request. */
+  private static final int FETCHES_IN_A_RECALL = 3;
+
   private final SchedulerTuning tuning;
   private final long leaseNanos;
   private final Residents residents;
@@ -43,6 +48,10 @@ final class Cohorts {
   private final ArrayDeque<Parcel> members = new ArrayDeque<>();
   private final LinkedHashSet<HostedSlot> awaited = new LinkedHashSet<>();
   private final List<HostedSlot> fetchedAbsent = new ArrayList<>();
+
+  /** What did not come when it was asked for. It costs no further member a round trip. */
+  private final Set<Need> givenUp = new HashSet<>();
+
   private boolean isOpen;
   private long beganNanos;
 
@@ -50,6 +59,14 @@ final class Cohorts {
   private Parcel lastMissed;
   private Need lastLacked;
   private int ranCount;
+
+  // When that fetch began, and how long the slowest of this cohort has taken.
+  private long askedNanos;
+  private long fetchNanos;
+
+  // Null, or what the next member lacks and another host has, and until when it waits for that.
+  private HostedSlot recalled;
+  private long recallEndNanos = ActorContext.NEVER;
 
   /** How many objects it asked for then. */
   private int askedCount;
@@ -86,6 +103,11 @@ final class Cohorts {
 
   int requestCount() {
     return members.size() + waiting.size();
+  }
+
+  /** A few requests are in nobody's way, and a strike of one costs the others little. */
+  boolean isCrowded() {
+    return requestCount() >= MIN_DEPTH;
   }
 
   /** Any request has finished on this host. */
@@ -133,16 +155,18 @@ final class Cohorts {
    * Asks for what that member's run has lacked, and for what those behind it will. Returns whether
    * that is worth waiting for, which it is not if an owner has refused or delayed the object.
    */
-  boolean fetch(HostRun run) {
+  boolean fetch(HostRun run, long nowNanos) {
     List<Need> lacked = run.lacked();
     // A member that misses again follows a chain, where whatever follows a placeholder is wrong.
     boolean mayGuess = lastMissed != members.element();
-    if (lacked.isEmpty() || (!mayGuess && lacked.getFirst().equals(lastLacked))) {
+    if (lacked.isEmpty() || givenUp.contains(lacked.getFirst())) {
       return false;
+    } else if (!mayGuess && lacked.getFirst().equals(lastLacked)) {
+      return recall(run, nowNanos);
     }
     ask(lacked.getFirst());
-    if (!isFetching()) {
-      return false;
+    if (awaited.isEmpty()) {
+      return recall(run, nowNanos);
     } else if (mayGuess) {
       lacked.subList(1, lacked.size()).forEach(this::ask);
     }
@@ -150,6 +174,7 @@ final class Cohorts {
     lastMissed = members.element();
     lastLacked = lacked.getFirst();
     ranCount = 0;
+    askedNanos = nowNanos;
     if (members.size() > 1) {
       dryRun.findKeys(members, depth, run.facts(), mayGuess, this::ask);
     }
@@ -160,8 +185,38 @@ final class Cohorts {
     return true;
   }
 
-  /** Whether an owner has yet to answer, which it does without waiting for any request. */
-  boolean isFetching() {
+  /**
+   * The strike of a member that has used its busy object may change the keys of all behind it. What
+   * was fetched for them is then in other hosts' way, and causes further strikes there. So it waits
+   * once for an object that another host has, and asks at the member's age.
+   */
+  private boolean recall(HostRun run, long nowNanos) {
+    Need need = run.lacked().getFirst();
+    if (!givenUp.add(need)
+        || !isCrowded()
+        || !(members.element().anchor instanceof HostedSlot anchor && run.hasUsed(anchor))
+        || !(residents.findEvenIfMissing(need.type(), need.key()) instanceof HostedSlot slot)
+        || !slot.residence.isDelayed) {
+      return false;
+    }
+    fetcher.recall(slot, need.writes(), members.element().rank);
+    recalled = slot;
+    recallEndNanos = nowNanos + FETCHES_IN_A_RECALL * fetchNanos;
+    return true;
+  }
+
+  /** When it stops waiting for a recall. */
+  long recallEndNanos() {
+    return recallEndNanos;
+  }
+
+  /** Whether an owner has yet to answer, or a recall may yet end in time. */
+  boolean isFetching(long nowNanos) {
+    if (recalled != null && recalled.residence.isDelayed && nowNanos < recallEndNanos) {
+      return true;
+    }
+    recalled = null;
+    recallEndNanos = ActorContext.NEVER;
     while (!awaited.isEmpty() && !awaited.getFirst().residence.awaitsAnswer()) {
       HostedSlot slot = awaited.removeFirst();
       if (slot.storedOrNull() == ValueSlot.ABSENT) {
@@ -169,6 +224,7 @@ final class Cohorts {
       }
       if (awaited.isEmpty()) {
         dryRun.learn();
+        fetchNanos = nowNanos - askedNanos;
       }
     }
     return !awaited.isEmpty();
@@ -190,6 +246,9 @@ final class Cohorts {
     adaptDepth();
     ranCount = 0;
     lastMissed = null;
+    recalled = null;
+    recallEndNanos = ActorContext.NEVER;
+    givenUp.clear();
     isOpen = false;
     closedNanos = nowNanos;
     tookNanos = nowNanos - beganNanos;

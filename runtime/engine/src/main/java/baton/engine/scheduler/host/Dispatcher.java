@@ -190,6 +190,9 @@ final class Dispatcher {
     if (!parcel.needsCohort) {
       ready.addRetry(parcel, sealer.nextNumber());
     } else if (parcel.join.luggage().isEmpty()) {
+      if (cohorts.isCrowded()) {
+        policy.unpinCold(parcel);
+      }
       cohorts.add(parcel);
     } else {
       requests.unpackAndRetry(

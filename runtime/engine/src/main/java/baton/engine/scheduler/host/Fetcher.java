@@ -136,6 +136,11 @@ final class Fetcher {
     return slot != null && slot.residence.awaitsAnswer() ? slot : null;
   }
 
+  /** Asks again for what a cohort lacks and another holder has, at the age of a member. */
+  void recall(HostedSlot slot, boolean writes, long age) {
+    ask(slot, writes, age, Demand.GUESS, 0);
+  }
+
   /** Turns its luggage into pins. What there is no room for goes home, to be fetched later. */
   void unpack(Parcel parcel) {
     unpack(parcel, /* mayWriteAll= */ false);

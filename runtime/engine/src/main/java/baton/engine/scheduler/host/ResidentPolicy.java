@@ -194,6 +194,21 @@ final class ResidentPolicy {
     unpinIf(parcel, pin -> !pin.isServed());
   }
 
+  /**
+   * For a request that waits for a cohort, whose keys will have changed by then. Its cold objects
+   * stay, but any other host may take them. Otherwise a long queue would pin so many that other
+   * hosts' chains kept meeting one.
+   */
+  void unpinCold(Parcel parcel) {
+    Predicate<ObjectPin> isCold =
+        pin ->
+            pin != parcel.pins.getFirst()
+                && !pin.slot.residence.isBusy
+                && !context.types().isRecord(pin.slot.type);
+    parcel.pins.stream().filter(isCold).forEach(pin -> pin.slot.residence.isForCohort = true);
+    unpinIf(parcel, isCold);
+  }
+
   void unpinIf(Parcel parcel, Predicate<ObjectPin> isUnwanted) {
     List<ObjectPin> unwanted = parcel.pins.stream().filter(isUnwanted).toList();
     parcel.pins.removeIf(isUnwanted);

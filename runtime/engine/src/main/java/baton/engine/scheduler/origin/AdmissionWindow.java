@@ -34,6 +34,18 @@ final class AdmissionWindow {
 
   private static final int FAR_TOO_WIDE = 4;
 
+  /**
+   * Some requests take longer than the target with no queue at all, as long chains do among slow
+   * workers. A narrower window would only lower their rate, so they may take this many times what
+   * they do in the narrowest.
+   */
+  private static final double UNQUEUED_TIMES = 1.5;
+
+  private static final long MAX_UNQUEUED_NANOS = 2_000_000_000;
+
+  /** The window narrows again after this long, unless the requests have become quick. */
+  private static final long UNQUEUED_MEMORY_NANOS = 10_000_000_000L;
+
   private final long targetNanos;
 
   // Sums over the requests that have run lately.
@@ -43,6 +55,10 @@ final class AdmissionWindow {
   private double lateCount;
 
   private long period;
+
+  // The mean time of requests in the narrowest window, and when the last of them ran.
+  private double unqueuedNanos;
+  private long unqueuedAtNanos;
 
   AdmissionWindow(int shardCount) {
     targetNanos = TARGET_NANOS * (1 + shardCount / SHARDS_FOR_A_FURTHER_TARGET);
@@ -62,12 +78,24 @@ final class AdmissionWindow {
     underWaySum += underWayCount;
     nanosSum += nowNanos - admittedNanos;
     lateCount += nowNanos - admittedNanos > targetNanos ? 1 : 0;
+    if (underWayCount <= UNQUEUED_TIMES * MIN_LIMIT) {
+      unqueuedNanos +=
+          (Math.min(nowNanos - admittedNanos, MAX_UNQUEUED_NANOS) - unqueuedNanos) / MIN_LIMIT;
+      unqueuedAtNanos = nowNanos;
+    } else if (nowNanos - unqueuedAtNanos > UNQUEUED_MEMORY_NANOS) {
+      unqueuedNanos = 0;
+    }
   }
 
   int limit() {
     double timely = targetNanos * underWaySum / Math.max(1, nanosSum);
     double steady = REQUESTS_FOR_A_LATE_ONE * lateCount > count ? damped(timely) : timely;
-    double wanted = Math.max(steady, Math.min(BATCHING_LIMIT, 2 * timely));
+    double wanted =
+        Math.max(
+            steady,
+            Math.min(
+                BATCHING_LIMIT,
+                Math.max(2, UNQUEUED_TIMES * unqueuedNanos / targetNanos) * timely));
     return (int) Math.clamp(wanted, MIN_LIMIT, MIN_LIMIT + RECENT_COUNTS_IN_A_SECOND * count);
   }
 
