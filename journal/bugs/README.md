@@ -46,6 +46,14 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A lost file was found late, and blocked its own repair](vault-11-a-lost-file-blocks-its-repair.md)
 - [Requests to the bucket hung, were cut off, or left copies](public-1-requests-to-the-bucket.md)
 - [Tests failed by chance on a crowded host](tests-that-failed-by-chance.md)
+- [spools-2, 4: the cluster went on without commits that two spools had lost](spools-2-two-spools-lose-a-commit.md)
+- [spools-5: one bit in a spool's small file made a node discard its log](spools-5-one-bit-discards-a-disk.md)
+- [spools-1, 3: a takeover waited for a spool whose node was well](spools-1-a-takeover-waits-for-a-fenced-node.md)
+- [spools-6: a takeover never ended on a slow link](spools-6-a-takeover-on-a-slow-link.md)
+- [K15, K17: an effect, a copy of a spool and a start each went ahead of what made them safe](log-ahead-of-a-sync.md)
+- [tools-2: a log was known by its topics alone, and a topic by its name](log-known-by-its-topics.md)
+- [Open: more than three log nodes outlast less than a majority should](log-more-than-three-nodes.md)
+- [limits-1: a cut between two log nodes stopped all trims](limits-1-one-stream-stops-all-trims.md)
 
 ## The bugs of what 0.4.0 added
 
@@ -399,14 +407,6 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Open: a post of calls that each allocate much can cost a failover](large-allocations-pause-a-worker.md)
 - [Opening a store took one large record on each core](large-records-at-a-start.md)
 - [The last log node took five minutes to stop](last-log-node-does-not-stop.md)
-- [spools-2, 4: the cluster went on without commits that two spools had lost](spools-2-two-spools-lose-a-commit.md)
-- [spools-5: one bit in a spool's small file made a node discard its log](spools-5-one-bit-discards-a-disk.md)
-- [spools-1, 3: a takeover waited for a spool whose node was well](spools-1-a-takeover-waits-for-a-fenced-node.md)
-- [spools-6: a takeover never ended on a slow link](spools-6-a-takeover-on-a-slow-link.md)
-- [K15, K17: an effect, a copy of a spool and a start each went ahead of what made them safe](log-ahead-of-a-sync.md)
-- [tools-2: a log was known by its topics alone, and a topic by its name](log-known-by-its-topics.md)
-- [Open: more than three log nodes outlast less than a majority should](log-more-than-three-nodes.md)
-- [limits-1: a cut between two log nodes stopped all trims](limits-1-one-stream-stops-all-trims.md)
 - [A consumer group stopped every log node](log-compaction-looks-like-damage.md)
 - [An even number of log nodes could wait for ever after a blackout](log-even-number-of-nodes.md)
 - [A later log folder beside copies that were put back and have run](log-later-folder-beside-old-copies.md)
