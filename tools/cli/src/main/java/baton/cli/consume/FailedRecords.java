@@ -20,13 +20,16 @@ import org.apache.kafka.common.TopicPartition;
 final class FailedRecords {
   private static final Duration POLL = Duration.ofMillis(100);
 
-  private final Topic topic;
+  private final InputTopic topic;
   private final KafkaConsumer<byte[], byte[]> kafka;
   private final Target target;
   private final Consumer<String> notes;
 
   FailedRecords(
-      Topic topic, KafkaConsumer<byte[], byte[]> kafka, Target target, Consumer<String> notes) {
+      InputTopic topic,
+      KafkaConsumer<byte[], byte[]> kafka,
+      Target target,
+      Consumer<String> notes) {
     this.topic = topic;
     this.kafka = kafka;
     this.target = target;

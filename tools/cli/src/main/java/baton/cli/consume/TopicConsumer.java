@@ -22,7 +22,7 @@ public final class TopicConsumer implements AutoCloseable {
           ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000");
 
   private final Consumer<String> notes;
-  private final Topic topic;
+  private final InputTopic topic;
   private final KafkaConsumer<byte[], byte[]> kafka;
   private final Target target;
   private final FailedRecords failed;
@@ -44,7 +44,7 @@ public final class TopicConsumer implements AutoCloseable {
     Properties all = new Properties();
     all.putAll(settings);
     all.putAll(FIXED);
-    topic = new Topic(settings, topicName, waitsForKafka, notes);
+    topic = new InputTopic(settings, topicName, waitsForKafka, notes);
     try {
       kafka = new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     } catch (RuntimeException failure) {

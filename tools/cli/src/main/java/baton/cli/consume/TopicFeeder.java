@@ -26,7 +26,7 @@ final class TopicFeeder {
   /** For all lanes together. Calls that are under way hold some copies besides. */
   private static final long MAX_FETCHED_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  private final Topic topic;
+  private final InputTopic topic;
   private final KafkaConsumer<byte[], byte[]> kafka;
   private final Target target;
   private final FailedRecords failed;
@@ -38,7 +38,7 @@ final class TopicFeeder {
   private long checkCount;
 
   TopicFeeder(
-      Topic topic,
+      InputTopic topic,
       KafkaConsumer<byte[], byte[]> kafka,
       Target target,
       FailedRecords failed,

@@ -20,7 +20,7 @@ import org.apache.kafka.common.errors.TimeoutException;
  * One topic, as opposed to a later one of its name. Kafka's consumer passes from one to the other
  * in silence, so what it gives counts only after {@link #confirm}.
  */
-final class Topic implements AutoCloseable {
+final class InputTopic implements AutoCloseable {
   /** It is short at first, since the broker that was asked may be frozen while others answer. */
   private static final int FIRST_TIMEOUT_MILLIS = 2_000;
 
@@ -33,7 +33,7 @@ final class Topic implements AutoCloseable {
   private TopicDescription description;
 
   /** Throws {@link KafkaException} if there is no such topic, or no answer and it may not wait. */
-  Topic(Properties settings, String name, boolean waits, Consumer<String> notes)
+  InputTopic(Properties settings, String name, boolean waits, Consumer<String> notes)
       throws InterruptedException {
     this.name = name;
     this.notes = notes;
