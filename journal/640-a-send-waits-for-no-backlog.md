@@ -18,4 +18,4 @@ A decoding for a send follows a write of that entity, which cost about as much. 
 
 **Result.** One run on four cores, with 36,000 sales in two minutes: the longest wait of a charge was 0.1 s, and the median sale took 16 to 64 ms after the first ten seconds. Before, a charge waited over 60 s and sales took 20 to 70 ms.
 
-**What is left.** A sale still costs in proportion to its shop's backlog, and the backlog counts towards the entity's 16 MB. After a change of generation, effects of old senders are found by a sweep, which reads about 80,000 a second whatever their class.
+**What is left.** A sale still costs in proportion to its shop's backlog, and the backlog counts towards the entity's 16 MB: after 150,000 receipts a shop's sales aborted with `LimitExceeded`, and a heap of 256 MB ran out after 55,000, as it does in 0.4.0. After a change of generation, effects of old senders are found by a sweep, which reads about 80,000 a second whatever their class.
