@@ -8,6 +8,7 @@ import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.storage.ReadBack;
 import baton.engine.cluster.storage.StateIndexes;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,13 +56,13 @@ class LostFilesTest extends BucketFixture {
     Set<String> earlier = Set.copyOf(bucket.names());
     long lastNumber = latest().base().lastNumber();
     boolean[] isLost = {false};
-    bucket.listingObserver =
-        () ->
-            isLost[0] =
-                isLost[0]
-                    || bucket
-                        .names()
-                        .removeIf(name -> !earlier.contains(name) && !name.contains("mark"));
+    // A layer may come first, which a base would simply replace.
+    Predicate<String> isItsFile =
+        name ->
+            !earlier.contains(name)
+                && !name.contains("mark")
+                && name.split("-", -1)[1].matches("0+") != isBase;
+    bucket.listingObserver = () -> isLost[0] = isLost[0] || bucket.names().removeIf(isItsFile);
 
     if (isBase) {
       assertThat(purge(first)).isTrue();
