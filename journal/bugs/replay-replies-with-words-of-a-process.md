@@ -17,3 +17,5 @@ The new check first kept `baton cluster up` from resuming the cluster of `progra
 **Test.** `ProcessComparisonTest`, with the cases `arguments-that-fail` and `what-only-a-live-entity-shows`; `AccessRulesTest`; `UnsteadyLogTest`.
 
 **Cost.** The details of a linkage error are only in the worker's log.
+
+`DrawnValuesTest` asserted that one empty array, twice in a result, arrives as one. Its probe now leaves empty arrays out, and the manual says that they have no identity there.

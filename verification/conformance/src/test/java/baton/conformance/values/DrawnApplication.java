@@ -66,6 +66,8 @@ final class DrawnApplication {
         final List<Object> seen = new ArrayList<>();
         void add(Object part) { text.append(part).append(' '); }
         boolean isSeen(Object value) {
+          // An empty array has no identity in a result, as docs/client.md says.
+          if (value instanceof Object[] array && array.length == 0) return false;
           for (int i = 0; i < seen.size(); i++) if (seen.get(i) == value) { add("#" + i); return true; }
           seen.add(value);
           return false;
