@@ -18,4 +18,4 @@ The new check first kept `baton cluster up` from resuming the cluster of `progra
 
 **Cost.** The details of a linkage error are only in the worker's log.
 
-`DrawnValuesTest` asserted that one empty array, twice in a result, arrives as one. Its probe now leaves empty arrays out, and the manual says that they have no identity there.
+`DrawnValuesTest` asserted that one empty array, twice in a result, arrives as one. Its probe now leaves empty arrays out of results. That is a weaker promise than 0.4.0 made, and a cost of this fix; the manual says so.

@@ -285,11 +285,11 @@ class SecureLogTest {
 
   /** A node hangs up on a slow handshake, so this asks again, as its peers do. */
   private static byte[] onceConnected(Callable<byte[]> request) throws Exception {
-    for (; ; Thread.sleep(50)) {
+    for (int tries = 1; ; tries++, Thread.sleep(50)) {
       try {
         return request.call();
       } catch (IOException hungUp) {
-        // The test's timeout ends this.
+        assertThat(tries).as("tries, of which the last ended with %s", hungUp).isLessThan(5);
       }
     }
   }

@@ -44,6 +44,7 @@ class SlowLogTest {
         int inARow = 0;
         long next = -1;
         List<Long> epochs = log.epochs();
+        int electionCount = 0;
         for (int tries = 1; tries <= 30 && inARow < 2; tries++) {
           boolean isElecting = false;
           try {
@@ -57,6 +58,8 @@ class SlowLogTest {
           // After a failover appends begin to learn anew, so only the tries since then count.
           List<Long> earlier = epochs;
           epochs = log.epochs();
+          electionCount += epochs.equals(earlier) ? 0 : 1;
+          assertThat(electionCount).as("failovers of a log that is only slow").isLessThan(10);
           if (isElecting || !epochs.equals(earlier)) {
             tries = 0;
           }

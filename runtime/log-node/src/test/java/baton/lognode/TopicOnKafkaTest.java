@@ -223,7 +223,9 @@ class TopicOnKafkaTest {
   private static void assertReadsTheTimeOfDay(KafkaSettings settings) {
     long beforeMillis;
     OptionalLong reading;
+    int tries = 0;
     do {
+      assertThat(tries++).as("readings that gave no time").isLessThan(5);
       beforeMillis = System.currentTimeMillis();
       reading = LogClock.read(settings).millis();
     } while (reading.isEmpty());

@@ -110,9 +110,10 @@ final class Writers implements AutoCloseable {
    * election or a timeout, so the first refusal proves nothing.
    */
   static void awaitRefusal(String reason, Runnable call) throws InterruptedException {
-    for (; ; Thread.sleep(50)) {
+    for (int successCount = 0; ; Thread.sleep(100)) {
       try {
         call.run();
+        assertThat(++successCount).as("calls that the log has taken").isLessThan(600);
       } catch (LogUnavailable refused) {
         if (refused.getMessage().contains(reason)) {
           return;

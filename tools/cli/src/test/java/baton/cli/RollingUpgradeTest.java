@@ -58,7 +58,7 @@ class RollingUpgradeTest {
       startWorker(worker, THIS_RELEASE);
     }
     Await.until(() -> readyPorts().size() == NODE_COUNT);
-    bank.timeout = Duration.ofHours(1); // The load judges how long its calls take.
+    bank.timeout = MAX_CALL_TIME.multipliedBy(3); // In real time, however crowded the host is.
     CompletableFuture<Void> load =
         CompletableFuture.allOf(
             repeat(this::moveSomeInTime), repeat(() -> bank.ports = readyPorts()));

@@ -334,15 +334,24 @@ class SyncTest {
     }
     postgres.query(
         """
-        CREATE INDEX by_cents ON baton."Card" (cents); ALTER TABLE baton."Card" ADD CHECK (cents > 0);
+        CREATE INDEX by_cents ON baton."Card" (cents); ALTER TABLE baton."Card" ADD CHECK (cents > 0), ALTER cents SET NOT NULL;
         GRANT SELECT (cents) ON baton."Card" TO analyst; GRANT SELECT ON baton.index_uses TO analyst;
-        CREATE VIEW baton.revenue AS SELECT sum(cents) FROM baton.index_uses
+        CREATE VIEW baton.revenue AS SELECT sum(cents) FROM baton.index_uses;
+        CREATE VIEW baton.narrow AS SELECT cents FROM baton."Card"
         """);
     try (DevProcess dev = new DevProcess(card("$2"), data, QUICK)) {
       commit(dev, "Card", "issue", "b");
+      String columns =
+          "SELECT attname FROM pg_attribute WHERE attrelid = 'baton.\"Card\"'::regclass";
+      List<String> before = postgres.query(columns);
+      assertThat(runOnce().errors()).contains("view baton.narrow");
+      assertThat(postgres.query(columns)).containsExactlyInAnyOrderElementsOf(before);
+      postgres.query("DROP VIEW baton.narrow");
       syncOnce();
     }
 
+    assertThatThrownBy(() -> postgres.query("UPDATE baton.\"Card\" SET cents = NULL"))
+        .hasMessageContaining("not-null");
     assertThat(
             postgres.query(
                 """
@@ -374,9 +383,21 @@ class SyncTest {
       commit(dev, "Shop", "pay", "bob", 2);
       syncOnce();
       postgres.query("CREATE UNIQUE INDEX ON baton.\"Purse\" (abs(cents))");
+      postgres.query("ALTER TABLE baton.\"Purse\" ADD UNIQUE (cents), ALTER cents SET NOT NULL");
       commit(dev, "Shop", "pay", "ann", 1);
       commit(dev, "Shop", "pay", "bob", -1);
-      syncOnce();
+      postgres.query(
+          """
+          CREATE TABLE baton.mine (cents bigint REFERENCES baton."Purse" (cents) ON UPDATE CASCADE ON DELETE CASCADE);
+          INSERT INTO baton.mine VALUES (3)
+          """);
+      assertThat(runOnce().errors()).contains("duplicate key");
+      assertThat(postgres.query("SELECT * FROM baton.mine")).containsExactly("3");
+
+      postgres.query("DROP TABLE baton.mine");
+      String url = postgres.urlFor("admin");
+      var reload = Commands.run("sync", "--log", data, "--to", url, "--once", "--replace");
+      assertThat(reload.status()).as("%s", reload.errors()).isZero();
     }
 
     assertThat(postgres.query("SELECT * FROM baton.\"Purse\" ORDER BY key"))

@@ -99,10 +99,6 @@ public final class ReceiverTable {
     return redactor.redact(text);
   }
 
-  String redactAnswer(String body) {
-    return redactor.redactAnswer(body);
-  }
-
   private static Entry entryOf(Provider.Receiver receiver) {
     return new Entry(ReceiverSettings.destinationOf(receiver, "--"), receiver.headersFile());
   }

@@ -178,7 +178,8 @@ public final class Webhooks {
    * The status and the headers count even if the body is lost, since the effect may need none. What
    * came of the body tells an error page from an answer.
    */
-  private EffectReceivers.Response responseOf(Destination destination, HttpPoster.Outcome outcome) {
+  private static EffectReceivers.Response responseOf(
+      Destination destination, HttpPoster.Outcome outcome) {
     if (outcome.head() == null) {
       return new EffectReceivers.Failed(outcome.fault());
     }
@@ -187,7 +188,10 @@ public final class Webhooks {
             ? ResponseText.of(outcome.body(), outcome::header)
             : new ResponseText(new String(outcome.body(), StandardCharsets.UTF_8), outcome.fault());
     ResponseText safe =
-        new ResponseText(receivers.redactAnswer(text.text()), text.fault(), text.isFaultInValues());
+        new ResponseText(
+            new AnswerRedactor(destination, outcome.status() / 100 != 2).redact(text.text()),
+            text.fault(),
+            text.isFaultInValues());
     return ReceiverResponses.read(destination, outcome.status(), outcome::header, safe);
   }
 

@@ -55,11 +55,18 @@ class WebhookExchangesTest {
         new Destination(
             URI.create("http://127.0.0.1:" + port),
             Map.of(
-                "Request-Id", "shop-{idempotencyKey}",
-                "X-Api-Key", "sk_live_0123456789/abcdefghij",
-                "Authorization", "Basic YW5uOmh1bnRlcjItaHVudGVyMg==",
-                "Shop-Account", "acct_0123456789012345678901234",
-                "Shop-Version", "2027-01-10"),
+                "Request-Id",
+                "shop-{idempotencyKey}",
+                "X-Api-Key",
+                "sk_live_0123456789/abcdefghij",
+                "Authorization",
+                "Basic YW5uOmh1bnRlcjItaHVudGVyMg==",
+                "Shop-Account",
+                "acct_0123456789012345678901234",
+                "X-Auth-Email",
+                "ops@kestrel-tickets.example",
+                "Shop-Version",
+                "2027-01-10"),
             true,
             Set.of(402),
             EffectReceivers.Allowance.UNLIMITED);
@@ -194,7 +201,8 @@ class WebhookExchangesTest {
       textBlock =
           """
           {"m":"bad sk_live_0123456789/abcdefghij","n":1.50} | {"m":"bad [secret]","n":1.50}
-          {"m":["sk_live_\\u0030123456789\\/abc…"]}          | {"m":["[secret]…"]}
+          {"m":["sk_live_\\u0030123456789\\/abcdefghij…"]}   | {"m":["[secret]…"]}
+          {"link":"?token=sk_live_0123456789/another","to":"ops@kestrel-tickets.example"} |
           {"hunter2-hunter2":"YW5uOmh1bnRlcjItaHVudGVyMg=="} | {"[secret]":"[secret]"}
           no key sk_live_0123456789/abcdefghij               | no key [secret]
           { "on": "2027-01-10", "to": "acct_0123456789012345678901234", "m": "sk_live_…\\n" } |

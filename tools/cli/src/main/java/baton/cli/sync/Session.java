@@ -121,20 +121,25 @@ final class Session implements AutoCloseable {
       requireClaim();
       tables.prepare(from.layout(), to.layout());
     }
+    for (Layout.Table table : to.layout().tables()) {
+      if (reloadedTypes.contains(table.typeName())) {
+        staging.prepare(table);
+      }
+    }
     try {
-      commit(from, to, reloadedTypes, /* clearsFirst= */ false);
+      commit(from, to, reloadedTypes, /* deletesFirst= */ false);
     } catch (SQLException failure) {
       if (!CLASHES.contains(String.valueOf(failure.getSQLState()))) {
         throw failure;
       }
       // PostgreSQL checks a user's unique index after each row, and a value may have changed hands.
       sql.run("ROLLBACK");
-      commit(from, to, reloadedTypes, /* clearsFirst= */ true);
+      commit(from, to, reloadedTypes, /* deletesFirst= */ true);
     }
     staging.clear();
   }
 
-  private void commit(Progress from, Progress to, Set<String> reloadedTypes, boolean clearsFirst)
+  private void commit(Progress from, Progress to, Set<String> reloadedTypes, boolean deletesFirst)
       throws SQLException {
     boolean keepsLayout = to.layout().equals(from.layout());
     sql.run("BEGIN");
@@ -161,13 +166,12 @@ final class Session implements AutoCloseable {
     inTurn.sort(Comparator.comparing(table -> !from.layout().tables().contains(table)));
     for (Layout.Table table : inTurn) {
       boolean isReloaded = reloadedTypes.contains(table.typeName());
-      if (isReloaded) {
-        tables.alter(from.layout(), table);
-      }
-      if (clearsFirst) {
-        staging.clearUniqueValuesIn(table);
+      List<String> restoring = isReloaded ? tables.alter(from.layout(), table) : List.of();
+      if (deletesFirst) {
+        staging.deleteChangingRows(table);
       }
       staging.applyTo(table, isReloaded);
+      sql.runAll(restoring);
     }
     if (keepsLayout) {
       sql.run("COMMIT");

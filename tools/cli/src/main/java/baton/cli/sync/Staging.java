@@ -131,19 +131,19 @@ final class Staging {
   }
 
   /**
-   * Empties, in the rows that will change, the columns that users have made unique. Deleting those
-   * rows instead could cascade to users' own tables.
+   * Makes the temporary table now, since a rollback would take one away that a transaction made.
    */
-  void clearUniqueValuesIn(Layout.Table table) throws SQLException {
+  void prepare(Layout.Table table) throws SQLException {
+    var _ = stageOf(table);
+  }
+
+  /** Deletes the rows that will change, so that no old value stands in a new one's way. */
+  void deleteChangingRows(Layout.Table table) throws SQLException {
     String target = identifier(schema) + "." + identifier(table.name());
-    List<String> columns = UsersObjects.uniqueColumnsOf(target, new Statements(statement));
-    if (!columns.isEmpty() && stages.get(table) instanceof Stage stage) {
+    if (stages.get(table) instanceof Stage stage
+        && UsersObjects.needAndAllowDeletionFrom(target, new Statements(statement))) {
       statement.execute(
-          "UPDATE %s SET %s WHERE key IN (SELECT key FROM %s)"
-              .formatted(
-                  target,
-                  columns.stream().map(name -> identifier(name) + " = NULL").collect(joining(", ")),
-                  stage.name));
+          "DELETE FROM %s WHERE key IN (SELECT key FROM %s)".formatted(target, stage.name));
     }
   }
 

@@ -48,12 +48,7 @@ final class TableChanges {
       for (Layout.Column column : old == null ? List.<Layout.Column>of() : next.lackingIn(old)) {
         addsColumns = true;
         if (old.widensTo(column)) {
-          String table = nameOf(next);
-          String wider = spareName(WIDENED, next, column);
-          sql.run(
-              "ALTER TABLE %s DROP IF EXISTS %s, ADD %2$s %s"
-                  .formatted(table, wider, column.type().sql));
-          sql.run("UPDATE %s SET %s = %s".formatted(table, wider, identifier(column.name())));
+          fillWider(next, column);
         }
       }
     }
@@ -62,8 +57,24 @@ final class TableChanges {
     }
   }
 
-  /** Within the transaction, gives the table its next columns, or makes it. */
-  void alter(Layout from, Layout.Table next) throws SQLException {
+  /** It uses the spare column of an earlier try, since a table has only 1,600 in all its life. */
+  private void fillWider(Layout.Table next, Layout.Column column) throws SQLException {
+    String table = nameOf(next);
+    String narrow = identifier(column.name());
+    String wider = widerName(next, column);
+    // A user's view on the column stops the sync here, before anything has changed.
+    sql.run("BEGIN; ALTER TABLE %s DROP %s; ROLLBACK".formatted(table, narrow));
+    sql.run("ALTER TABLE %s ADD IF NOT EXISTS %s %s".formatted(table, wider, column.type().sql));
+    sql.run(
+        "UPDATE %s SET %s = %s WHERE %2$s IS DISTINCT FROM %3$s".formatted(table, wider, narrow));
+  }
+
+  /**
+   * Within the transaction, gives the table its next columns, or makes it.
+   *
+   * @return the statements that put users' objects back, once the table is filled
+   */
+  List<String> alter(Layout from, Layout.Table next) throws SQLException {
     String table = nameOf(next);
     Layout.Table old = existing(from, next);
     if (old == null) {
@@ -74,7 +85,7 @@ final class TableChanges {
       if (next.name().equals(Layout.NODES)) {
         sql.run("CREATE INDEX ON %s (name, \"group\")".formatted(table));
       }
-      return;
+      return List.of();
     }
     if (next.name().equals(Layout.NODES) && old.form() != next.form()) {
       // A node would keep the group that it once got from its root.
@@ -95,14 +106,15 @@ final class TableChanges {
     for (Layout.Column column : next.lackingIn(old)) {
       sql.run(
           old.widensTo(column)
-              ? renaming(next, spareName(WIDENED, next, column), identifier(column.name()))
+              ? renaming(next, widerName(next, column), identifier(column.name()))
               : "ALTER TABLE %s ADD %s".formatted(table, column.definition()));
     }
-    sql.runAll(restoring);
+    return restoring;
   }
 
   /**
-   * Drops the tables of classes that are gone, commits, and names the new columns.
+   * Drops the tables of classes that are gone and any spare column, commits, and names the new
+   * columns.
    *
    * @param positionTable whose row the transaction has changed
    */
@@ -112,6 +124,10 @@ final class TableChanges {
         sql.run("DROP TABLE IF EXISTS " + nameOf(table));
       }
     }
+    sql.runAll(
+        sql.textsOf(
+            "SELECT format('ALTER TABLE %s DROP %I', attrelid::regclass, attname) "
+                + columnsWith(WIDENED, to.tables())));
     List<Layout.Table> waiting = hideNewColumns(from, to);
     if (waiting.isEmpty()) {
       sql.run("COMMIT");
@@ -120,12 +136,8 @@ final class TableChanges {
     }
   }
 
-  /** Completes a change that has been committed, and clears away one that has not. */
+  /** Completes a change that has been committed. */
   void finish(Layout layout) throws SQLException {
-    sql.runAll(
-        sql.textsOf(
-            "SELECT format('ALTER TABLE %%s DROP %%I', attrelid::regclass, attname) %s"
-                .formatted(columnsWith(WIDENED, layout.tables()))));
     List<String> namings = namingsIn(layout.tables());
     if (!namings.isEmpty()) {
       OpenSnapshots.now(sql).awaitEnd(notes);
@@ -206,6 +218,10 @@ final class TableChanges {
 
   private String renaming(Layout.Table table, String from, String to) {
     return "ALTER TABLE %s RENAME %s TO %s".formatted(nameOf(table), from, to);
+  }
+
+  private static String widerName(Layout.Table table, Layout.Column column) {
+    return spareName(WIDENED + column.type().sql + ".", table, column);
   }
 
   private static String spareName(String prefix, Layout.Table table, Layout.Column column) {

@@ -26,20 +26,18 @@ final class UsersObjects {
     }
   }
 
-  /** Those in a unique index or an exclusion constraint, even within an expression, but the key. */
-  static List<String> uniqueColumnsOf(String table, Statements sql) throws SQLException {
-    return sql.textsOf(
+  /** Whether a user has made anything in it unique, and no foreign key would see a row go. */
+  static boolean needAndAllowDeletionFrom(String table, Statements sql) throws SQLException {
+    String query =
         """
-        SELECT DISTINCT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid
-          WHERE indrelid = %s::regclass AND (indisunique OR indisexclusion) AND attname <> 'key'
-            AND attnum > 0 AND NOT attnotnull AND (attnum = ANY (indkey) OR EXISTS (
-              SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
-                AND refobjid = attrelid AND refobjsubid = attnum))
-        """
-            .formatted(literal(table)));
+        SELECT 1 FROM pg_index
+          WHERE indrelid = %s::regclass AND (indisunique OR indisexclusion) AND NOT indisprimary
+            AND NOT EXISTS (SELECT FROM pg_constraint WHERE confrelid = indrelid)
+        """;
+    return !sql.textsOf(query.formatted(literal(table))).isEmpty();
   }
 
-  /** For when those columns have been dropped, and added again under their names. */
+  /** For when those columns have been dropped, and added and filled again under their names. */
   static List<String> statementsThatRestore(String table, List<String> columns, Statements sql)
       throws SQLException {
     if (columns.isEmpty()) {
@@ -59,6 +57,11 @@ final class UsersObjects {
                   END %s
                 """
                     .formatted(dependents(table, columns))));
+    statements.addAll(
+        sql.textsOf(
+            ("SELECT format('ALTER TABLE %%s ALTER %%I SET NOT NULL', attrelid::regclass, attname)"
+                    + " FROM pg_attribute WHERE attnotnull AND %s")
+                .formatted(isOneOf(table, columns))));
     statements.addAll(grantsOnColumns(table, columns, sql));
     return statements;
   }

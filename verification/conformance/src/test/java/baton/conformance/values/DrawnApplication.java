@@ -64,10 +64,11 @@ final class DrawnApplication {
       static final class Shown {
         final StringBuilder text = new StringBuilder();
         final List<Object> seen = new ArrayList<>();
+        boolean isResult;
         void add(Object part) { text.append(part).append(' '); }
         boolean isSeen(Object value) {
           // An empty array has no identity in a result, as docs/client.md says.
-          if (value instanceof Object[] array && array.length == 0) return false;
+          if (isResult && value instanceof Object[] array && array.length == 0) return false;
           for (int i = 0; i < seen.size(); i++) if (seen.get(i) == value) { add("#" + i); return true; }
           seen.add(value);
           return false;
@@ -119,8 +120,10 @@ final class DrawnApplication {
         static $T make$N(Draw d) { %s }
         static void show$N($T v, Shown s) { if (v == null) { s.add(null); return; } s.add("("); %s s.add(")"); }
         @Workflow public static $T made$N(long seed) { return make$N(new Draw(seed)); }
-        @Workflow public static String shown$N($T first, $T second) {
+        @Workflow public static String shown$N($T first, $T second) { return textOf$N(first, second, false); }
+        public static String textOf$N($T first, $T second, boolean isResult) {
           Shown s = new Shown();
+          s.isResult = isResult;
           show$N(first, s);
           show$N(second, s);
           return s.text.toString();
@@ -473,17 +476,17 @@ final class DrawnApplication {
           out[1] = client.call(Call.of(App::shown$N, pair.first(), pair.second()));
         }
         public static void result$N(BatonClient client, long seed, String[] out) {
-          out[0] = App.shown$N(App.made$N(seed), null);
-          out[1] = App.shown$N(client.call(Call.of(App::made$N, seed)), null);
+          out[0] = App.textOf$N(App.made$N(seed), null, true);
+          out[1] = App.textOf$N(client.call(Call.of(App::made$N, seed)), null, true);
         }
         public static void stored$N(BatonClient client, long seed, String[] out) {
           var value = App.made$N(seed);
-          out[0] = App.shown$N(value, value);
+          out[0] = App.textOf$N(value, value, true);
           var box = client.call(Call.of(App::store$N, "$N-" + seed, App.made$N(seed)));
           var fetch = Call.of(App::fetch$N, box);
           out[2] = client.replyTo(fetch).json().path("details").toString();
           var twice = client.call(fetch);
-          out[1] = App.shown$N(twice.first(), twice.second());
+          out[1] = App.textOf$N(twice.first(), twice.second(), true);
         }
         """;
     return HEAD
