@@ -37,6 +37,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A withdrawn key went on admitting, and ordinary tokens were refused](access-1-keys-and-tokens.md)
 - [An echoed secret entered the log, and a heading was a secret](access-2-secrets-in-answers-and-files.md)
 - [A caller could use up a webhook's or a user's ID](access-3-ids-that-baton-derives.md)
+- [True retries got a 409, and a wrapped cause kept an address](echo-1-true-retries-got-409.md)
 - [A reload of the console charged twice](console-reload-charged-twice.md)
 - [A worker with a full disk emptied the last copy](limits-4-a-full-worker-empties-the-last-copy.md)
 - [A bucket that was down filled the workers' disks](limits-3-a-scan-holds-up-compaction.md)

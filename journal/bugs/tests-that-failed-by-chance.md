@@ -20,3 +20,5 @@
 **Cost.** A test that hangs takes up to 300 s to say so. On a crowded host, `RollingUpgradeTest` lets a slow handover pass that it would refuse on a quiet one.
 
 An independent reading found five of these replacements looser than they need be, since nothing bounded their tries. They now allow five handshakes, five readings of the clock, ten failovers and 600 appends. `RollingUpgradeTest` also allows only 30 s of real time, so on a crowded host it is still looser than its 10 s were.
+
+`SyncTest` asked for a refund before the sale's run had woken, which a crowded host showed. It now waits for that run's end.

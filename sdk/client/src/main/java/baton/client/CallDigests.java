@@ -13,19 +13,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Digests what a call's JSON does not show, so that a worker can tell it from another call with the
  * same JSON. The first digest is of the parts' traits: kinds of collection, constants, and objects
  * that come twice. The second, if a map's keys and values are passed apart, is of its entries.
  *
- * <p>Neither depends on the order of a set or a map, on a cache, or on a field that is null, since
- * those may differ in a retry. Workers store both, so their form never changes.
+ * <p>Neither depends on the order of a set or a map, on a cache, on a field that is null, or on
+ * which constants this JVM can name, since those may differ in a retry. Workers store both, so
+ * their form never changes.
  */
 final class CallDigests {
   private static final int DIGEST_BYTES = 9;
@@ -74,7 +77,10 @@ final class CallDigests {
     } else if ((kind.isCollection() || kind.isMap()) && !isOrdinary(kind)) {
       addTrait(place, kind.name());
     }
-    if (kind.isCollection() && !(value instanceof List) && identity == null) {
+    if (kind.isCollection()
+        && !(value instanceof List)
+        && identity == null
+        && mayBePaired(place, value)) {
       Collection<?> view = (Collection<?>) value;
       Views alike =
           views.computeIfAbsent(
@@ -96,10 +102,27 @@ final class CallDigests {
         || kind.family() == PartKind.LINKED_MAP;
   }
 
-  /** The least of its names, since their order depends on what this JVM has sent before. */
+  /**
+   * The least of its names within its own top-level class, or null. Whether it has others, and
+   * their order, depend on what this JVM has sent and read before.
+   */
   private String nameOfConstant(Object value) {
     String names = walker.constants().namesOf(value, walker);
-    return names == null ? null : Arrays.stream(names.split("\\|")).sorted().findFirst().get();
+    String ownName = Pattern.quote(value.getClass().getNestHost().getName()) + "[$/].*";
+    return Arrays.stream(names == null ? new String[0] : names.split("\\|"))
+        .filter(name -> name.matches(ownName))
+        .min(Comparator.naturalOrder())
+        .orElse(null);
+  }
+
+  /** Beneath a set or a map, a retry may meet the views of two maps in another order. */
+  private static boolean mayBePaired(Place place, Object value) {
+    for (Place above = place; above != null; above = above.parent()) {
+      if (above.step() == Place.ANY) {
+        return false;
+      }
+    }
+    return Map.class.isAssignableFrom(value.getClass().getNestHost());
   }
 
   /** The entry's "digests", or null if every argument is a scalar. */

@@ -322,8 +322,8 @@ class FeedAndBackupTest {
             output, List.of("dev", folder.resolve("app"), "--dir", data, "--port", port));
     assertThat(dev.waitFor()).isNotZero();
     assertThat(Files.readString(output))
-        .contains("in the request forged.", "`baton restore --to-position " + (forged - 1) + "`")
-        .contains("requests at positions %d to %d.".formatted(forged, forged));
+        .contains("in the request forged.", "`--set acceptReplayBefore=" + (forged + 1) + "`")
+        .contains("those at positions %d to %d then".formatted(forged, forged));
 
     Path restored = folder.resolve("restored");
     run("backup", "--log", data, "-o", folder.resolve("backup"));
@@ -331,6 +331,10 @@ class FeedAndBackupTest {
     start(restored, "one", 0);
     assertThat(exportedState(restored)).isEqualTo(serialState(Long.MAX_VALUE));
     assertThat(get("/v1/requests/forged").statusCode()).isEqualTo(404);
+
+    dev.destroyForcibly().waitFor();
+    start(data, "one", 0, "acceptReplayBefore=" + (forged + 1));
+    assertThat(get("/v1/requests/forged").statusCode()).isEqualTo(200);
   }
 
   @Test

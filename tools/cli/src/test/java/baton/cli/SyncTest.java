@@ -507,7 +507,9 @@ class SyncTest {
       commit(dev, reservation, "pay", "card");
       answer(dev, port, reservation, "{\"ok\":true,\"ref\":\"p\"}");
       sellByCard(dev, port, 2, "succeeded");
-      commit(dev, sellByCard(dev, port, 4, "succeeded"), "refund");
+      String sale = sellByCard(dev, port, 4, "succeeded");
+      Await.until(() -> dev.get("/v1/runs/" + sale).path("state").asText().equals("done"));
+      commit(dev, sale, "refund");
       sellByCard(dev, port, 8, "declined");
       sellByCard(dev, port, 8, "pending");
       syncOnce();

@@ -157,6 +157,16 @@ class RetriesTest extends ServerFixture {
     assertThat(alone("a", "[['bob','ann'],[1,900]]")).isEqualTo("rejected");
   }
 
+  @Test
+  void soAreTheyForARetryThatGivesDigests() throws IOException {
+    remembering.earlierCatalogues = List.of(OF_0_4_0);
+    byte[] json = "[[],[]]".getBytes(StandardCharsets.UTF_8);
+    UnorderedArrays sets = UnorderedArrays.at(Set.of("/1"));
+    identities.put("a", recordOf(OF_0_4_0.encode("Echo", null, "pay", json, 0, json.length, sets)));
+
+    assertThat(digested("a", "0")).isEqualTo("committed");
+  }
+
   private String digested(String id, String digests) throws IOException {
     String batch =
         "[{'id':'%s','class':'Echo','method':'pay','args':[[],[]],'digests':'%s'}]"

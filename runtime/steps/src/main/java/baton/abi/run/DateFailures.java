@@ -39,9 +39,7 @@ final class DateFailures {
             || thrown.getClass() == DateTimeParseException.class;
     if (!isOfTheJdk) {
       // The JDK wraps whatever a query throws.
-      return thrown instanceof ClassCastException && causesLeft < MOST_CAUSES
-          ? JvmExceptions.normalised(thrown)
-          : thrown;
+      return causesLeft < MOST_CAUSES ? JvmExceptions.normalised(thrown) : thrown;
     } else if (thrown.getMessage() == null) {
       return thrown;
     }

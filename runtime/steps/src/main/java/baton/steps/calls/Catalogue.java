@@ -426,6 +426,11 @@ public final class Catalogue {
         : null;
   }
 
+  /** Whether this jar's record of that call could name other sets, and not say which. */
+  public boolean needsGuesses(byte[] call) {
+    return CallBytes.hasCollection(call) && !shapes.compiler.isAtLeast(CompilerRelease.V0_4_1);
+  }
+
   /**
    * Adds a client's {@linkplain RetryTerms digests}, which may be null, to a call that has just
    * been encoded. Earlier workers would store none, so their jars get none.

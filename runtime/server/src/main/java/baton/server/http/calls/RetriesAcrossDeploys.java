@@ -174,7 +174,7 @@ final class RetriesAcrossDeploys {
       rereadings.addAll(asSent);
       List<Integer> withCollections =
           asSent.stream()
-              .filter(each -> RetryTerms.needsGuesses(each.call().call()))
+              .filter(each -> catalogue.needsGuesses(each.call().call()))
               .map(Rereading::index)
               .toList();
       rereadings.addAll(withEachGuess(withCollections, catalogue, reader));
