@@ -35,6 +35,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks that a deploy leaves alone the constants that stored state refers to. A constant is stored
@@ -45,7 +46,10 @@ final class ConstantChanges {
   /** It shows an encoder's alphabet, its padding and its lines. */
   private static final byte[] BASE64_SAMPLE = "???".repeat(1_000).concat("?").getBytes(US_ASCII);
 
-  private record Pair(Object was, Object now) {}
+  /**
+   * @param isMade whether {@code was} is part of a migration's result, and not of an old constant
+   */
+  private record Pair(Object was, Object now, boolean isMade) {}
 
   private final ClassMapping mapping;
   private final CodeChanges code;
@@ -59,6 +63,12 @@ final class ConstantChanges {
 
   /** The pairs that are alike or are being compared, so that a cycle ends. */
   private final Map<Object, Object> paired = new IdentityHashMap<>();
+
+  /** Whether the pair that is being compared is part of a migration's result. */
+  private boolean isInResult;
+
+  /** The class whose migration could not be run on the constant in hand, or null. */
+  private Class<?> untried;
 
   ConstantChanges(
       ClassMapping mapping, CodeChanges code, KotlinChanges kotlin, StoredTypes stored) {
@@ -102,6 +112,7 @@ final class ConstantChanges {
         .constants()
         .forEach(
             (name, was) -> {
+              untried = null;
               Object now = mapping.next().constantNamed(name);
               if (dropped.includeAllOf(name, was)) {
                 if (mapping.next().constantNames().get(name) == null || !areAlike(was, now)) {
@@ -170,7 +181,10 @@ final class ConstantChanges {
   }
 
   private String describeChange(String name, Object was, Object now) {
-    if (name.contains("#")) {
+    if (untried != null) {
+      return "Stored objects hold the constant %s, and the migration of %s fails on it, or takes a part of it that the review cannot copy. Correct the migration, or add the new fields in one deploy and --drop the old ones in the next."
+          .formatted(name, DeployChanges.nameFor(untried));
+    } else if (name.contains("#")) {
       return "Stored objects refer to parts of the constant %s by their places in it, and one of those has moved, changed or gone. Leave them as they were, and add to its end or add another constant."
           .formatted(name.substring(0, name.indexOf('#')));
     } else if (was instanceof Enum<?> constant && now != null && successorOf(constant) == now) {
@@ -235,6 +249,7 @@ final class ConstantChanges {
   }
 
   private boolean areAlike(Object was, Object now) {
+    isInResult = false;
     return drain(matches(was, now));
   }
 
@@ -243,6 +258,7 @@ final class ConstantChanges {
     boolean isAlike = isAlikeSoFar;
     while (isAlike && !open.isEmpty()) {
       Pair pair = open.remove();
+      isInResult = pair.isMade;
       isAlike = matches(pair.was, pair.now);
     }
     if (!isAlike) {
@@ -276,8 +292,10 @@ final class ConstantChanges {
       return type == now.getClass()
           && pairEach(was, now)
           && pairAll(elementsOf(was), elementsOf(now));
+    } else if (isInResult && areCollectionsOfOneKind(was, now)) {
+      return pairAll(elementsOf(was), elementsOf(now));
     } else if (type.isArray()
-        ? mapping.successor(type) != now.getClass()
+        ? (isInResult ? type : mapping.successor(type)) != now.getClass()
         : !jdkNameOf(was).equals(jdkNameOf(now))) {
       return false;
     } else if (elementsOf(was) instanceof List<?> elements) {
@@ -294,6 +312,12 @@ final class ConstantChanges {
     return (!(was instanceof Tracked) && was.equals(now)) || textOf(was).equals(textOf(now));
   }
 
+  /** A migration may build its collections in another way than the constant's initialiser. */
+  private static boolean areCollectionsOfOneKind(Object first, Object second) {
+    return Stream.of(List.class, Set.class, Map.class)
+        .anyMatch(kind -> kind.isInstance(first) && kind.isInstance(second));
+  }
+
   /** An earlier compiler may have noted fewer. Then only the same class files show no change. */
   private boolean pairCaptures(List<?> was, List<?> now) {
     return now == null || was.size() == now.size() ? pairAll(was, now) : code.isSameBuild();
@@ -306,42 +330,35 @@ final class ConstantChanges {
     return change != null && change.exists() ? change : null;
   }
 
-  /**
-   * A migration that only adds fields takes nothing away, so the constant may have its own values
-   * for those. After any other, all of the result must be like the new constant.
-   */
+  /** All of the migration's result must be like the new constant, even the fields that it adds. */
   private boolean pairMigrated(ClassMigration change, Object was, Object now) {
-    MigratedConstants migration = new MigratedConstants(mapping, change, was, now);
+    MigratedConstants migration = new MigratedConstants(kotlin, change, was, now);
     if (!(migration.result().orElse(null) instanceof Object result)) {
+      untried = change.successor;
       return false;
     }
     Map<String, Field> newFields = StoredClasses.fieldsOf(change.successor);
-    boolean onlyAdds = true;
-    for (Map.Entry<String, Field> old : change.oldFields.entrySet()) {
-      Field kept = newFields.get(change.keptAs.get(old.getKey()));
-      if (kept == null) {
-        onlyAdds &= !change.takes(old.getKey());
-      } else if (migration.borrows(old.getKey())) {
-        onlyAdds &= StoredClasses.read(kept, result) == StoredClasses.read(kept, now);
-        if (!pairValues(old.getValue(), was, kept, now)) {
-          return false;
-        }
-      } else {
-        Object value = widened(StoredClasses.read(old.getValue(), was), old.getValue(), kept);
-        onlyAdds &= Objects.equals(value, StoredClasses.read(kept, result));
+    for (Map.Entry<String, String> kept : change.keptAs.entrySet()) {
+      if (migration.borrows(kept.getKey())
+          && !pairValues(
+              change.oldFields.get(kept.getKey()), was, newFields.get(kept.getValue()), now)) {
+        return false;
       }
     }
-    return onlyAdds ? pairFields(was, now) : pairEach(result, now);
+    return pairEach(result, now);
   }
 
-  /** For two objects of one class. */
+  /** For two objects of one class, of which a migration has made the first. */
   private boolean pairEach(Object first, Object second) {
     StoredClasses.fieldsOf(first.getClass())
         .values()
         .forEach(
             field ->
                 open.add(
-                    new Pair(StoredClasses.read(field, first), StoredClasses.read(field, second))));
+                    new Pair(
+                        StoredClasses.read(field, first),
+                        StoredClasses.read(field, second),
+                        true)));
     return true;
   }
 
@@ -368,7 +385,7 @@ final class ConstantChanges {
 
   private boolean pairValues(Field field, Object was, Field newField, Object now) {
     Object value = StoredClasses.read(field, was);
-    open.add(new Pair(widened(value, field, newField), StoredClasses.read(newField, now)));
+    open.add(new Pair(widened(value, field, newField), StoredClasses.read(newField, now), false));
     return code.isSameBuild() || kotlin.keepsValueClasses(field, newField);
   }
 
@@ -416,7 +433,7 @@ final class ConstantChanges {
       return was == null && now == null;
     }
     for (int i = 0; i < was.size(); i++) {
-      open.add(new Pair(was.get(i), now.get(i)));
+      open.add(new Pair(was.get(i), now.get(i), isInResult));
     }
     return true;
   }

@@ -15,9 +15,11 @@ import java.util.stream.Collectors;
  * author's word that its meaning stands.
  *
  * @param name of the migrated class, as people know it
+ * @param number of the migration
+ * @param isEarlier whether an earlier deploy brought it, and not the one under review
  * @param fields the names of those that the migration may read or change
  */
-public record MeaningChange(String name, Set<String> fields) {
+public record MeaningChange(String name, int number, boolean isEarlier, Set<String> fields) {
   /** Those that the deploy from one version to the other brings. */
   public static List<MeaningChange> between(Version present, Version next) {
     ClassMapping mapping = new ClassMapping(present.codecs(), next.codecs());
@@ -27,23 +29,29 @@ public record MeaningChange(String name, Set<String> fields) {
       if (mapping.successor(type) instanceof Class<?> successor
           && StoredClasses.versionOf(successor) > StoredClasses.versionOf(type)) {
         String name = DeployChanges.nameFor(successor);
+        int number = StoredClasses.versionOf(successor);
         if (changedEnums.contains(type)) {
-          changes.add(new MeaningChange(name, Set.of()));
+          changes.add(new MeaningChange(name, number, false, Set.of()));
         }
         next.migrations().stream()
             .filter(each -> each.className().equals(successor.getName()) && each.changesMeaning())
-            .filter(each -> each.number() == StoredClasses.versionOf(successor))
-            .forEach(each -> changes.add(new MeaningChange(name, each.fields())));
+            .filter(each -> each.number() == number)
+            .forEach(each -> changes.add(new MeaningChange(name, number, false, each.fields())));
       }
     }
     return changes;
   }
 
   public boolean isWaivedBy(AcceptedLosses consent) {
-    return consent.allowsDropping(flag());
+    return consent.allowsDropping(flag()) || consent.allowsDropping(plainFlag() + number);
   }
 
+  /** The plain flag speaks only of its own deploy's migration, so an earlier one has a number. */
   private String flag() {
+    return isEarlier ? plainFlag() + number : plainFlag();
+  }
+
+  private String plainFlag() {
     return name + ".oldMeaning";
   }
 
@@ -64,10 +72,12 @@ public record MeaningChange(String name, Set<String> fields) {
   }
 
   public void write(ByteWriter out) {
-    CodeGraph.writeNames(out.writeString(name), fields);
+    CodeGraph.writeNames(out.writeString(name).writeUnsigned(number), fields);
   }
 
+  /** As a later deploy sees it. */
   public static MeaningChange read(ByteReader in) {
-    return new MeaningChange(in.readString(), CodeGraph.readNames(in));
+    return new MeaningChange(
+        in.readString(), in.readBelow(Integer.MAX_VALUE), true, CodeGraph.readNames(in));
   }
 }

@@ -1,6 +1,5 @@
 package baton.review.upgrade;
 
-import baton.abi.codec.CompiledMigration;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
 import baton.steps.bytes.ByteReader;
@@ -78,7 +77,8 @@ public final class MigrationHistory {
                     each.className().equals(type.getName())
                         && each.number() == migration.number()
                         && each.heading().equals(migration.heading())
-                        && mustBeAdapted(each, type, successor));
+                        && mustBeAdapted(each, type, successor)
+                        && migration.doesTheSameAs(each));
   }
 
   /**
@@ -92,7 +92,7 @@ public final class MigrationHistory {
             .anyMatch(
                 field ->
                     was.fields().contains(field.getName()) && !remaining.contains(textOf(field)))
-        || (was.heading().startsWith(CompiledMigration.CONSTRUCTOR)
+        || (was.isConstructor()
             && StoredClasses.versionOf(successor) > StoredClasses.versionOf(type));
   }
 
@@ -101,7 +101,7 @@ public final class MigrationHistory {
   }
 
   private static String describe(DeclaredMigration migration, Class<?> successor, int version) {
-    return "The @Migration(%d) of %s is not the one that was deployed under that number, and the stored objects are at version %d, so it would never run. To run it on them as they are now, give it the number %d. If it has done its work, delete it, and have @Migration(%3$d) on the class."
+    return "The @Migration(%d) of %s is not the one that was deployed under that number, and the stored objects are at version %d, so it would never run. If it has done its work, delete it, and have @Migration(%3$d) on the class. Only if its work is still to be done, give it the number %4$d, which runs it on them as they are now, even if it has run before."
         .formatted(migration.number(), DeployChanges.nameFor(successor), version, version + 1);
   }
 }

@@ -2,9 +2,11 @@ package baton.compiler.digests;
 
 import static org.objectweb.asm.Opcodes.ACC_ENUM;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.IASTORE;
 import static org.objectweb.asm.Opcodes.ICONST_0;
+import static org.objectweb.asm.Opcodes.IF_ACMPEQ;
 import static org.objectweb.asm.Opcodes.SIPUSH;
 
 import java.util.ArrayList;
@@ -20,12 +22,43 @@ import org.objectweb.asm.tree.*;
  * A switch over an enum, by the constants of its cases. The instruction has only numbers: ordinals,
  * or those of a table that all the switches of a class share. An edit elsewhere changes both.
  */
-record EnumSwitch(List<Case> cases, LabelNode otherwise) {
-  record Case(FieldInsnNode constant, LabelNode label) {}
+public record EnumSwitch(List<Case> cases, LabelNode otherwise) {
+  public record Case(FieldInsnNode constant, LabelNode label) {}
+
+  /**
+   * What stands for the instruction in a digest: constants in place of their numbers, and no table.
+   * That is not code that could run.
+   */
+  public static List<AbstractInsnNode> byConstants(
+      AbstractInsnNode instruction, Function<String, ClassNode> classes) {
+    List<AbstractInsnNode> parts = new ArrayList<>();
+    if (at(instruction, classes) instanceof EnumSwitch choice) {
+      for (Case each : choice.cases) {
+        parts.add(each.constant);
+        parts.add(new JumpInsnNode(IF_ACMPEQ, each.label));
+      }
+      parts.add(new JumpInsnNode(GOTO, choice.otherwise));
+    } else if (comparedAt(instruction, classes) instanceof FieldInsnNode only) {
+      parts.add(only);
+    } else if (!(instruction instanceof FieldInsnNode access && isTable(access))) {
+      parts.add(instruction);
+      parts.addAll(tableAt(instruction, classes).values());
+    }
+    return parts;
+  }
+
+  /** Whether the class was made to hold the tables. */
+  public static boolean holdsTables(ClassNode type) {
+    return type.fields.stream().anyMatch(field -> isTable(field.name));
+  }
 
   /** Whether it reads one of the tables that the compilers of Java and Kotlin make. */
   static boolean isTable(FieldInsnNode access) {
-    return access.name.startsWith("$SwitchMap$") || access.name.startsWith("$EnumSwitchMapping$");
+    return isTable(access.name);
+  }
+
+  private static boolean isTable(String field) {
+    return field.startsWith("$SwitchMap$") || field.startsWith("$EnumSwitchMapping$");
   }
 
   /** Null for any other instruction. The function gives null for the JDK's classes. */

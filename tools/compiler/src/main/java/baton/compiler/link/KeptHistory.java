@@ -6,9 +6,9 @@ import baton.review.upgrade.MeaningChange;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.calls.RunVersions;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -17,36 +17,65 @@ import java.util.stream.IntStream;
  * What has changed around one kept version since it was the running code. Each deploy hands it on,
  * so that no refusal is lost by making the same changes in several steps.
  *
- * @param meaningChanges those for which no deploy had the author's word
+ * @param meaningChanges those for which no deploy had the author's word. With each is the highest
+ *     number of a move that each class of runs had had before it, by the class's simple name.
  * @param places for each name that a parameter of a called method has had, the first place of that
  */
-record KeptHistory(Set<MeaningChange> meaningChanges, SortedMap<String, Integer> places) {
+record KeptHistory(
+    Map<MeaningChange, SortedMap<String, Integer>> meaningChanges,
+    SortedMap<String, Integer> places) {
   static String resourceOf(String version) {
     return RunVersions.resourceOf(version) + ".history";
   }
 
   /** The bytes are null for the running version, and for one that 0.4.0 has kept. */
-  static KeptHistory after(byte[] handedOn, List<MeaningChange> added, AcceptedLosses consent) {
-    KeptHistory history = new KeptHistory(new LinkedHashSet<>(), new TreeMap<>());
+  static KeptHistory after(
+      byte[] handedOn,
+      List<MeaningChange> added,
+      SortedMap<String, Integer> moveNumbers,
+      AcceptedLosses consent) {
+    KeptHistory history = new KeptHistory(new LinkedHashMap<>(), new TreeMap<>());
     if (handedOn != null) {
       ByteReader in = new ByteReader(handedOn);
       for (int left = in.readCount(); left > 0; left--) {
-        history.meaningChanges.add(MeaningChange.read(in));
+        history.meaningChanges.put(MeaningChange.read(in), readNumbers(in));
       }
-      while (in.hasMore()) {
-        history.places.put(in.readString(), in.readBelow(Integer.MAX_VALUE));
-      }
+      history.places.putAll(readNumbers(in));
     }
-    history.meaningChanges.addAll(added);
-    history.meaningChanges.removeIf(each -> each.isWaivedBy(consent));
+    added.forEach(each -> history.meaningChanges.put(each, moveNumbers));
+    history.meaningChanges.keySet().removeIf(each -> each.isWaivedBy(consent));
     return history;
   }
 
   byte[] toBytes() {
     ByteWriter out = new ByteWriter().writeUnsigned(meaningChanges.size());
-    meaningChanges.forEach(each -> each.write(out));
-    places.forEach((parameter, place) -> out.writeString(parameter).writeUnsigned(place));
+    meaningChanges.forEach(
+        (change, moveNumbers) -> {
+          change.write(out);
+          writeNumbers(out, moveNumbers);
+        });
+    writeNumbers(out, places);
     return out.toByteArray();
+  }
+
+  private static void writeNumbers(ByteWriter out, SortedMap<String, Integer> numbers) {
+    out.writeUnsigned(numbers.size());
+    numbers.forEach((name, number) -> out.writeString(name).writeUnsigned(number));
+  }
+
+  private static SortedMap<String, Integer> readNumbers(ByteReader in) {
+    SortedMap<String, Integer> numbers = new TreeMap<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      numbers.put(in.readString(), in.readBelow(Integer.MAX_VALUE));
+    }
+    return numbers;
+  }
+
+  /** The changes that came after that class of runs had got a move with that number. */
+  List<MeaningChange> changesAfterMove(String run, int number) {
+    return meaningChanges.keySet().stream()
+        .filter(change -> number <= meaningChanges.get(change).getOrDefault(run, 0))
+        .toList();
   }
 
   /** Notes the names that a later version has for the parameters of a method of the kept one. */

@@ -24,6 +24,7 @@ import baton.review.upgrade.StoredWaits;
 import baton.steps.calls.RunVersions;
 import baton.steps.calls.WaitName;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -91,6 +92,11 @@ public final class Linker implements RunLinker {
     // others.
     ClassPath next = inputOf(nextJar).withDependenciesOf(presentInput);
     Application unlinked = new Application(next, Map.of());
+    SortedMap<String, Integer> moveNumbers = new TreeMap<>();
+    waitsIn(present)
+        .forEach(
+            wait ->
+                moveNumbers.merge(wait.run(), RunVersions.migrationIn(wait.version()), Math::max));
     List<KeptVersion> versions = new ArrayList<>();
     storedClasses.keySet().stream()
         .map(name -> name.replace('.', '/'))
@@ -103,7 +109,10 @@ public final class Linker implements RunLinker {
                         names,
                         storedClasses,
                         KeptHistory.after(
-                            present.entry(KeptHistory.resourceOf(version)), changes, consent),
+                            present.entry(KeptHistory.resourceOf(version)),
+                            changes,
+                            moveNumbers,
+                            consent),
                         present,
                         presentInput,
                         unlinked)));
@@ -139,10 +148,7 @@ public final class Linker implements RunLinker {
    */
   private static List<String> migrationsFromNowhere(
       JarLoader present, Map<String, Integer> storedClasses, Application next) {
-    List<WaitName> waits =
-        ProgramIndex.fromBytes(present.entry(ProgramIndex.RESOURCE)).classes().stream()
-            .flatMap(name -> WaitName.ofClass(Names.binary(name)).stream())
-            .toList();
+    List<WaitName> waits = waitsIn(present);
     List<String> obstacles = new ArrayList<>();
     for (ClassNode type : next.hierarchy().subtypes(OptIns.RUN)) {
       List<String> runs =
@@ -171,6 +177,14 @@ public final class Linker implements RunLinker {
                           .formatted(each.method(), each.from())));
     }
     return obstacles;
+  }
+
+  private static List<WaitName> waitsIn(JarLoader jar) {
+    return waitsAmong(ProgramIndex.fromBytes(jar.entry(ProgramIndex.RESOURCE)).classes());
+  }
+
+  private static List<WaitName> waitsAmong(Collection<String> classes) {
+    return classes.stream().flatMap(name -> WaitName.ofClass(Names.binary(name)).stream()).toList();
   }
 
   private static ClassPath inputOf(byte[] jar) {
@@ -212,9 +226,11 @@ public final class Linker implements RunLinker {
               linked.hierarchy().resolveMethod(kept.owner(), kept.nameOfCopy(run), run.node().desc),
               linked);
       trial.problems.addAll(SignatureCheck.run(code, kept, linked));
-      new PassedValues(code, linked)
-          .problemWith(kept.history().meaningChanges())
-          .ifPresent(trial.problems::add);
+      PassedValues passed = new PassedValues(code, linked);
+      passed.problemWith(kept.history().meaningChanges().keySet()).ifPresent(trial.problems::add);
+      waitsAmong(trial.variables.keySet()).stream()
+          .filter(wait -> wait.version().equals(kept.version()))
+          .forEach(wait -> passed.problemWithMove(wait, kept).ifPresent(trial.problems::add));
       code.classes().forEach(type -> trial.usedClasses.add(type.name));
     }
     return trial;

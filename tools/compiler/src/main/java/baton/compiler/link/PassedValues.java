@@ -1,6 +1,7 @@
 package baton.compiler.link;
 
 import static org.objectweb.asm.Opcodes.ACC_ENUM;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.IFEQ;
@@ -16,9 +17,14 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
 import baton.compiler.check.reach.CallTarget;
+import baton.compiler.code.Instructions;
 import baton.compiler.code.OldNames;
+import baton.compiler.runs.RunMigration;
 import baton.compiler.runs.WaitingCode;
 import baton.review.upgrade.MeaningChange;
+import baton.steps.calls.WaitName;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -52,10 +58,87 @@ final class PassedValues {
         .flatMap(method -> Stream.of(method.node().instructions.toArray()))
         .flatMap(instruction -> Stream.ofNullable(problemAt(instruction, changes)))
         .findFirst()
+        .or(() -> problemWithResult(changes))
+        .map(problem -> withFlags(problem, changes));
+  }
+
+  /**
+   * A move that is older than a change was not written to convert what kept code gives it. The wait
+   * is one of the kept version's that a run can still reach.
+   */
+  Optional<String> problemWithMove(WaitName wait, KeptVersion kept) {
+    List<RunMigration> moves =
+        hierarchy.concreteSubtypes(kept.owner()).stream()
+            .filter(type -> Application.simpleName(type).equals(wait.run()))
+            .flatMap(type -> RunMigration.in(WaitingCode.runOf(type, hierarchy).owner()).stream())
+            .filter(move -> move.from().equals(wait.name()))
+            .filter(move -> move.number() > kept.mark().newestMigration())
+            .toList();
+    for (RunMigration move : moves) {
+      List<MeaningChange> later = kept.history().changesAfterMove(wait.run(), move.number());
+      if (!later.isEmpty()
+          && Stream.of(Type.getArgumentTypes(move.method().node().desc)).anyMatch(this::isValue)) {
+        return Optional.of(
+            withFlags(
+                "it hands values to %s, which is older than the migration of %s, and so must convert them under a higher number"
+                    .formatted(move.method(), MeaningChange.namesOf(later)),
+                later));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static String withFlags(String problem, Collection<MeaningChange> changes) {
+    return "%s (if no value that this code passes or gets has changed its meaning, deploy with %s)"
+        .formatted(problem, MeaningChange.flagsFor(changes));
+  }
+
+  /** A run's result reaches whatever code asks for it. */
+  private Optional<String> problemWithResult(Set<MeaningChange> changes) {
+    ClassNode run = code.run().owner();
+    if (Stream.of(code.run().node().instructions.toArray()).noneMatch(PassedValues::returnsAValue)
+        || !hasAValueAsResult(run)) {
+      return Optional.empty();
+    }
+    return linked.classes().stream()
+        .filter(type -> isOfTheApplication(type.name))
+        .flatMap(type -> type.methods.stream().map(node -> new Method(type, node)))
+        .filter(method -> asksForResultOf(run, method))
+        .findFirst()
         .map(
-            problem ->
-                "%s (if no value that this code passes or gets has changed its meaning, deploy with %s)"
-                    .formatted(problem, MeaningChange.flagsFor(changes)));
+            asker ->
+                "its result may reach %s, and it is older than the migration of %s"
+                    .formatted(asker, MeaningChange.namesOf(changes)));
+  }
+
+  /** At a wait, the code returns null or zero, which mean the same in any unit. */
+  private static boolean returnsAValue(AbstractInsnNode instruction) {
+    return Instructions.isReturn(instruction)
+        && instruction.getPrevious().getOpcode() != ACONST_NULL
+        && !(Instructions.literalOf(instruction.getPrevious()).orElse(null) instanceof Number number
+            && number.doubleValue() == 0);
+  }
+
+  private boolean asksForResultOf(ClassNode run, Method method) {
+    return Stream.of(method.node().instructions.toArray())
+        .map(CallTarget::of)
+        .filter(call -> call != null && isResult(call))
+        .anyMatch(
+            call ->
+                hierarchy.isSubtype(run.name, call.owner())
+                    || hierarchy.isSubtype(call.owner(), run.name));
+  }
+
+  private boolean isResult(CallTarget call) {
+    return call.name().equals("result")
+        && call.descriptor().startsWith("()")
+        && hierarchy.isSubtype(call.owner(), OptIns.RUN);
+  }
+
+  private boolean hasAValueAsResult(ClassNode run) {
+    String erased = new OptIns(linked).resultSignature(run).replaceFirst("<.*>", "");
+    return !erased.matches("Ljava/lang/(Void|Boolean);|Lkotlin/Unit;")
+        && isValue(Type.getType(erased));
   }
 
   /** Null if there is none. */
@@ -69,7 +152,8 @@ final class PassedValues {
       partner = isNewer(field) && exchangesValues(access) ? field : null;
     } else if (CallTarget.of(instruction) instanceof CallTarget call
         && call.resolve(hierarchy) instanceof Method method) {
-      partner = isNewer(method) && exchangesValues(method) ? method : null;
+      boolean getsAResult = isResult(call) && hasAValueAsResult(hierarchy.find(call.owner()));
+      partner = getsAResult || (isNewer(method) && exchangesValues(method)) ? method : null;
     }
     return partner == null
         ? null

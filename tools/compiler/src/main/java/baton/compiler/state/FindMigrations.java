@@ -6,6 +6,7 @@ import baton.compiler.application.Method;
 import baton.compiler.application.MigrationMarks;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
+import baton.compiler.digests.EnumSwitch;
 import baton.compiler.runs.WaitingCode;
 import baton.review.upgrade.DeclaredMigration;
 import java.util.ArrayList;
@@ -37,18 +38,24 @@ public final class FindMigrations {
   private static DeclaredMigration describe(Method migration, Application application) {
     MigrationReach reach = new MigrationReach(application, migration);
     List<String> taken = MigrationMarks.fieldsTakenBy(migration, application.hierarchy());
+    List<Method> methods =
+        WaitingCode.of(migration, application).allMethods().stream()
+            .filter(method -> !EnumSwitch.holdsTables(method.owner()))
+            .toList();
+    MigrationOutline outline = new MigrationOutline(application.hierarchy());
+    methods.forEach(method -> outline.add(bodyOf(method, application)));
     return new DeclaredMigration(
         Names.binary(migration.owner().name),
         MigrationMarks.numberOf(migration),
         migration.node().name + taken,
-        digestOf(migration, taken, application),
+        digestOf(methods, taken, application),
+        outline.steps(),
         reach.computes(),
         reach.namesOfUsedFields());
   }
 
   /** It covers the lambdas too, and leaves out what renaming or an edit elsewhere changes. */
-  private static long digestOf(Method migration, List<String> taken, Application application) {
-    List<Method> methods = WaitingCode.of(migration, application).allMethods();
+  private static long digestOf(List<Method> methods, List<String> taken, Application application) {
     Map<String, String> names = new HashMap<>();
     methods.forEach(each -> names.put(WaitingCode.keyOf(each), "m" + names.size()));
     application.classPath().own().forEach(name -> names.put(name, "c"));
@@ -59,7 +66,7 @@ public final class FindMigrations {
       MethodVisitor code = out.visitMethod(0, method.node().name, method.node().desc, null, null);
       method.node().instructions.resetLabels();
       method.node().tryCatchBlocks.forEach(block -> block.accept(code));
-      bodyOf(method).forEach(instruction -> instruction.accept(code));
+      bodyOf(method, application).forEach(instruction -> instruction.accept(code));
       method.node().instructions.resetLabels();
     }
     out.visitSource(null, taken.toString());
@@ -67,7 +74,7 @@ public final class FindMigrations {
   }
 
   /** Without lines, and without the initialisers that a constructor has from other lines. */
-  private static List<AbstractInsnNode> bodyOf(Method method) {
+  private static List<AbstractInsnNode> bodyOf(Method method, Application application) {
     List<LineNumberNode> lines = Instructions.of(method.node(), LineNumberNode.class);
     List<AbstractInsnNode> body = new ArrayList<>();
     boolean isInside = true;
@@ -77,7 +84,7 @@ public final class FindMigrations {
             !method.isConstructor()
                 || (mark.line >= lines.getFirst().line && mark.line <= lines.getLast().line);
       } else if (isInside || instruction instanceof LabelNode) {
-        body.add(instruction);
+        body.addAll(EnumSwitch.byConstants(instruction, application::find));
       }
     }
     return body;

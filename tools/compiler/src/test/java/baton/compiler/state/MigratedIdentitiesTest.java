@@ -186,7 +186,7 @@ class MigratedIdentitiesTest {
   }
 
   @Test
-  void aConstantMayHaveItsOwnValueForAFieldThatAMigrationOnlyAdds() {
+  void thatHoldsForAFieldThatTheMigrationOnlyAdds() {
     begin(
         CONSTANTS
             .replace("PRICE", "25")
@@ -195,7 +195,33 @@ class MigratedIdentitiesTest {
     deploys.write("pro", "[]");
     deploys.write("custom", "[]");
 
+    assertThat(deploy(1)).singleElement().asString().contains("Plan.PRO is not what");
+
+    source = source.replace("isCheap = false", "isCheap = price < 30");
     assertThat(deploy(1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "«Terms price¦long cents»; Plan(int n) { «price = new Terms(n)¦cents = n»; } «¦@Migration(2) void migrate(Terms price) { cents = 100 * price.days(); }» long cents() { return «0¦cents»; }",
+        "«List<Terms> all¦long cents»; Plan(int n) { «all = List.of(new Terms(n))¦cents = n»; } «¦@Migration(2) void migrate(List<Terms> all) { cents = 100 * all.getFirst().days(); }» long cents() { return «0¦cents»; }",
+        "enum Tier { GOLD } «Set<Tier> all¦long cents»; Plan(int n) { «all = Set.of(Tier.GOLD)¦cents = n»; } «¦@Migration(2) void migrate(Set<Tier> all) { cents = all.contains(Tier.GOLD) ? 2_500 : 0; }» long cents() { return «0¦cents»; }",
+        "long[] all; Plan(int n) { all = new long[] {n}; } «¦@Migration(2) void migrate() { all[0] *= 100; }» long cents() { return all[0]; }",
+        "List<Long> all; Plan(long n) { all = List.of(n); } «¦@Migration(2) void migrate() { all = all.stream().map(n -> 100 * n).toList(); }» long cents() { return all.getFirst(); }"
+      })
+  void aConstantIsJudgedByItsValueWhateverItsParts(String members) {
+    begin(CONSTANTS.formatted(members));
+    deploys.write("pro", "[]");
+    String next = Releases.of(source, 1);
+
+    assertThat(deploys.deploy(next.replace("PRICE", "2_900")))
+        .singleElement()
+        .asString()
+        .contains("Plan.PRO is not what");
+
+    assertThat(deploys.deploy(next.replace("PRICE", "2_500"))).isEmpty();
+    assertThat(deploys.read("cents", "[\"pro\"]")).isEqualTo("2500");
   }
 
   private void begin(String releases) {

@@ -97,6 +97,49 @@ class MigrationHistoryTest {
     }
   }
 
+  @Test
+  void aWidenedFieldExcusesOnlyTheSameWork() {
+    String narrow = "int points; @Migration(3) void grant() { if (points <= 0) points += 5; }";
+    assertThat(deploy("", "int points;" + BONUS)).isEmpty();
+    assertThat(deploy("", narrow)).isEmpty();
+    String wide = narrow.replace("int ", "long ");
+
+    assertThat(deploy("", wide.replace("+= 5", "*= 100")))
+        .singleElement()
+        .asString()
+        .contains("would never run");
+
+    assertThat(deploy("", wide)).isEmpty();
+  }
+
+  @Test
+  void aLaterMigrationExcusesNoOtherWorkInAConstructor() {
+    String source = SOURCE.formatted("", BONUS);
+    String second =
+        "record Price(long cents, int tax) { Price(int cents) { this(cents, 1); } @Migration(2) Price(long cents) { this(cents, 7); } }";
+    String third =
+        "record Price(long cents, int tax, int fee) { Price(int cents) { this(cents, 1, 1); } @Migration(2) Price(long cents) { this(100 * cents, 7, 0); } @Migration(3) Price(long cents, int tax) { this(cents, tax, 0); } }";
+    assertThat(deploys.deploy(source.replace("record Price(long cents) {}", second))).isEmpty();
+
+    assertThat(deploys.deploy(source.replace("record Price(long cents) {}", third)))
+        .singleElement()
+        .asString()
+        .contains("would never run");
+  }
+
+  @Test
+  void anotherSwitchInItsFileLeavesItTheSame() {
+    String weekly =
+        "@Migration(3) void weekly() { switch (java.time.DayOfWeek.of(1)) { case MONDAY -> balance += 1; case FRIDAY -> balance += 5; default -> {} } }";
+    String other =
+        "int other(java.time.DayOfWeek day) { return switch (day) { case SUNDAY -> 1; default -> 0; }; }";
+    assertThat(deploy("", weekly)).isEmpty();
+
+    assertThat(deploy("", other + weekly)).isEmpty();
+
+    assertThat(deploy("", other + weekly.replace("FRIDAY", "TUESDAY"))).hasSize(1);
+  }
+
   private List<String> deploy(String mark, String members) {
     return deploys.deploy(SOURCE.formatted(mark, members));
   }

@@ -217,6 +217,63 @@ class OldMeaningsTest {
   }
 
   @Test
+  void theFlagOfALaterMigrationDoesNotWaiveAnEarlierOne() {
+    begin(
+        GO + "await(\"on\", () -> signals > 1); account.charge(«25¦2_500»);",
+        "«¦record At(Account account) {} @Migration(value = 2, from = \"on\", to = \"on\") At move(Account account) { return new At(account); }¦»");
+    assertThat(deploy(1)).isEmpty();
+    String third =
+        Releases.of(source, 1)
+            .replace(
+                "long price()", "@Migration(3) void round() { cents -= cents % 5; } long price()");
+    assertThat(deploys.deploy(third, "Account.oldMeaning")).isEmpty();
+    String tidied = Releases.of(source, 2).replace("@Migration(2)", "@Migration(3)");
+
+    assertThat(deploys.deploy(tidied, "Account.oldMeaning"))
+        .singleElement()
+        .asString()
+        .contains("--drop Account.oldMeaning2");
+
+    assertThat(deploys.deploy(tidied, "Account.oldMeaning2")).isEmpty();
+  }
+
+  @Test
+  void anEarlierMoveMustBeBroughtUpToDate() {
+    begin(
+        GO
+            + "long due = signals == 0 ? «10 : 25¦1_000 : 2_500»; await(\"on\", () -> signals > 1); account.charge(due);/*edit*/",
+        "/*move*/");
+    String move =
+        "record At(Account account, long due) {} @Migration(value = %d, from = \"on\", to = \"on\") At move(Account account, long due) { return new At(account, %s); }";
+    String releases = source.replace("/*edit*/", "key();");
+    source = releases.replace("/*move*/", move.formatted(2, "due"));
+    assertThat(deploy(0)).isEmpty();
+
+    assertThat(deploy(1)).singleElement().asString().contains("hands values to Job.move");
+
+    source = releases.replace("/*move*/", move.formatted(3, "100 * due"));
+    assertThat(deploy(1)).isEmpty();
+    signal();
+    assertThat(centsAtTheEnd()).isEqualTo("7500");
+  }
+
+  @Test
+  void keptCodeMayNotReturnAValueThatOtherCodeAsksFor() {
+    begin(
+        GO + "if (signals != 0) return «\"25\"¦\"2500\"»;",
+        "long quote() { return Long.parseLong(result().orElseThrow()); } /*move*/");
+
+    assertThat(deploy(1)).singleElement().asString().contains("its result may reach Job.quote");
+
+    source =
+        source.replace(
+            "/*move*/", "@Migration(value = 2, from = \"go\", to = \"go\") void move() {}");
+    assertThat(deploy(1)).isEmpty();
+    signal();
+    assertThat(deploys.status("Job", "a")).contains("2500");
+  }
+
+  @Test
   void aMoveFromAWaitThatIsEmptyForNowIsStillTriedAndSwept() {
     source =
         Releases.of(SOURCE, 0)
