@@ -30,11 +30,11 @@ A version that 0.4.0 kept starts with an empty history. Its class files would sh
 ## Wrong guesses
 
 - Only the fields of the migration mattered to kept code. But `owed = 25; settle();` hands a literal on through a field that nobody had reason to migrate, and the old search had refused that.
-- Any other digest under an old number could be refused. But a record's old migration must be edited when a later one adds a component, or it does not compile. So one that stays in place under its heading may change in a deploy that changes a field which it uses, and a constructor also beside a later migration. Any change to the class's fields was too wide an excuse, since it let a new body in beside a new field.
+- Any other digest under an old number could be refused. But a record's old migration must be edited when a later one adds a component, or it does not compile. So one that stays in place under its heading may change in a deploy that changes a field which it uses, and a constructor also beside a later migration. Any change to the class's fields was too wide an excuse, since it let a new body in beside a new field. So was a change to a used field, since a new unit is just when one is widened. The two bodies must also take the same steps, apart from widths, names and a constructor's further constants.
 - An effect without `onAnswer` holds old values too. But no code sees them again, since its body is fixed when it is sent.
 
 ## Left open
 
 - What a stored lambda has captured is treated like the fields of any class without a migration.
-- A move that an earlier deploy brought is trusted with the variables that kept code later gives it.
+- The result of a run that has ended is not judged.
 - The cost of reading the kinds in each entity was not timed. It is one more decoding in a search that the migration's trial makes anyway.

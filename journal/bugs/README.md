@@ -22,6 +22,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A moved run went back to its old code](releases-2-move-was-never-stored.md)
 - [The migration of a merged branch never ran](releases-3-number-used-twice.md)
 - [A migration made two objects of one, and passed over constants](releases-9-one-object-became-two.md)
+- [Seven gaps in the new rules for migrations](rollout-1-gaps-in-the-rules-for-migrations.md)
 - [An old call's tip became a discount](releases-10-parameters-beside-an-optional.md)
 - [The way back was refused with no warning, and other untrue lines of a review](releases-4-no-warning-of-the-way-back.md)
 - [A deploy was refused for an entity that had been mended](releases-12-overwritten-forms.md)

@@ -11,4 +11,4 @@
 
 **Test.** `MigratedIdentitiesTest`.
 
-**Cost.** Alike records that were never one object need `--drop Class.objectIdentity`, and so does a state with over a million parts in such records. A constant is refused if its migration takes a field that goes, and that holds the application's own objects.
+**Cost.** Alike records that were never one object need `--drop Class.objectIdentity`, and so does a state with over a million parts in such records.
