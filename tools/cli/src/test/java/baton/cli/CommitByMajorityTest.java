@@ -141,7 +141,10 @@ class CommitByMajorityTest {
             "--port",
             port,
             "--worker-memory",
-            300);
+            300,
+            "--",
+            "--set",
+            "commitByMajority=true");
     assertThat(outcome.errors()).isEmpty();
   }
 

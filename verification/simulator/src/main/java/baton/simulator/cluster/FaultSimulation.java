@@ -402,6 +402,7 @@ public final class FaultSimulation {
   private static Settings drawSettings(SplittableRandom random, int workerCount) {
     Settings settings =
         Settings.DEFAULT
+            .with("commitByMajority", true)
             .with("expectedWorkers", random.nextBoolean() ? workerCount : 1)
             .with("maxBatchSize", 2 << random.nextInt(7))
             .with("maxQueueMillis", 50 << random.nextInt(7));

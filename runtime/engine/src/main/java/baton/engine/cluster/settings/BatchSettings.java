@@ -20,8 +20,8 @@ import baton.steps.Range;
  * @param hedgeMillis a batch that the log has not taken after this long, and far longer than usual,
  *     is sent twice.
  * @param commitByMajority commits manifests through spools, so that one slow or dead log node
- *     delays no reply. Without it the leader sends each request once instead of four times; see
- *     journal page 489.
+ *     delays no reply. It is off since two bad log disks can then lose commits in silence, so turn
+ *     it on only to test spools; see journal pages 489 and 601.
  */
 public record BatchSettings(
     @Range(min = 1) int maxUnsnapshotted,
@@ -30,8 +30,8 @@ public record BatchSettings(
     @Range(min = 0) int minPipelinedBytes,
     @Range(min = 1) int hedgeMillis,
     @Help(
-            "Whether a reply waits only for the two quickest of three log nodes. It needs cluster "
-                + "version 17, and log nodes that `baton log` of 0.4.0 or later runs.")
+            "Whether a reply waits only for the two quickest of three log nodes. Leave it off, "
+                + "since two bad log disks can then lose acknowledged requests.")
         @Agreed
         boolean commitByMajority,
     @Help(
@@ -52,7 +52,7 @@ public record BatchSettings(
           /* maxManifestInputBytes= */ 400 << 10,
           /* minPipelinedBytes= */ 256 << 10,
           /* hedgeMillis= */ 75,
-          /* commitByMajority= */ true,
+          /* commitByMajority= */ false,
           /* keepRepliesSeconds= */ 0,
           /* datedIdsOnly= */ false);
 
