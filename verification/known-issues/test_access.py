@@ -16,8 +16,8 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from harness.host import HOME
-from marks import NEEDS_KAFKA, not_in_ci, promise
-from rig import COUNTER, Client, Site, app, attempt, background, baton, begin, connect, jar, response, wait, write
+from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
+from rig import COUNTER, Client, Site, app, attempt, background, baton, begin, connect, jar, response, send, settings, wait, write
 from toolchains import java_home
 
 NOBODY = 65534
@@ -296,3 +296,46 @@ def test_a_page_that_changes_its_user_agent_cannot_read_a_reply(control):
     status = connection.getresponse().status
     assert status in (200, 403)
     promise(status == 403, "a page whose name now leads to the worker is given the reply")
+
+
+@known_issue("open-debugger")
+@not_in_ci("a refusal would show only as silence")
+def test_the_debugger_of_a_replay_does_not_greet_another_user(control):
+    site = Site(app(COUNTER), *settings(keepFeedSeconds=3600)).up()
+    site.call("Shop/next", id="first")
+    replay = begin("replay", "first", "--log", site.log, "--debug", 5005)
+
+    def greeting():
+        with suppress(ConnectionRefusedError), socket.socket() as connection:
+            os.fchown(connection.fileno(), 0 if control else NOBODY, -1)
+            connection.settimeout(20)
+            connection.connect(("127.0.0.1", 5005))
+            with suppress(OSError):
+                connection.sendall(b"JDWP-Handshake")
+                return [connection.recv(14, socket.MSG_WAITALL)]
+            return [b""]
+
+    heard = wait(lambda: replay.poll() is not None or greeting())
+    assert replay.poll() is None or heard is not True, replay.stdout.read()
+    promise((heard == [b"JDWP-Handshake"]) == control, f"the debugger answered the user {'root' if control else 'nobody'} with {heard}")
+
+
+@known_issue("caller-in-a-run")
+@not_in_ci("it needs Node.js")
+def test_a_run_has_no_caller_before_its_first_wait(control):
+    issuer = "http://127.0.0.1:8081"
+    subprocess.Popen(["node", HOME / "examples/kestrel/mocks/issuer.mjs", "8081"], stdout=subprocess.DEVNULL)
+    assert wait(lambda: send(issuer, "/keys")[0] == 200)
+    token = json.loads(send(issuer, "/token", b"grant_type=password&username=ada")[1])["access_token"]
+    site = Site(app("""
+      @Workflow(signedIn = true) public static void begin() { new Job("j").start(); }
+      public static class Job extends Run<String> {
+        Job(String key) { super(key); }
+        protected String run() {
+          %s
+          try { return Request.caller().subject(); } catch (IllegalStateException none) { return "nobody"; }
+        }
+      }""" % ('sleep("first", Duration.ZERO);' if control else "")), "--oidc-issuer", issuer, "--oidc-audience", "kestrel").up()
+    baton("call", "Shop.begin", "--url", site.url, "--token-file", write("token", token))
+    assert (caller := wait(lambda: site.get("/v1/runs/Job/j").get("result")))
+    promise(caller == "nobody", f"the run's caller is {caller}")

@@ -3,7 +3,7 @@ import json
 import re
 import signal
 
-from marks import NEEDS_KAFKA, not_in_ci, promise
+from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
 from rig import COUNTER, Site, app, attempt, baton, begin, wait
 
 
@@ -62,3 +62,24 @@ def test_undoing_the_last_deploy_keeps_the_one_before(control):
     site.restore_into_new_topic("backup", "--to-position", position)
     version = site.call("Shop/version")
     promise(version == 2, f"undoing version 3 gives version {version}")
+
+
+@known_issue("sibling-topic")
+@not_in_ci(NEEDS_KAFKA)
+def test_delete_topic_spares_a_topic_that_the_new_one_was_not_restored_from(control):
+    site = Site(app(COUNTER), workers=1).up()
+    worker, = site.workers
+    site.call("Shop/next")
+    baton("backup", "--log", site.log, "-o", "backup")
+    worker.kill(signal.SIGTERM)
+    flags = worker.flags
+    for topic in "live", "audit":
+        baton("restore", "backup", "--log", site.log, "--topic", topic)
+        worker.wipe()
+        worker.flags = [*flags, "--topic", topic]
+        worker.start()
+        assert site.call("Shop/next") == 2
+        worker.kill(signal.SIGTERM)
+    deleted, output = attempt("delete-topic", "baton" if control else "live", "--log", site.log, "--topic", "audit", "--discard")
+    assert deleted or not control, output
+    promise(attempt("export", "--log", site.log, "--topic", "live", "-o", "export")[0], output)

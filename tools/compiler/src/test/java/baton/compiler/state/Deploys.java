@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -63,6 +64,10 @@ final class Deploys {
 
   /** Leaves the running jar without the resource, as an earlier compiler did. */
   void forget(String resource) {
+    forget(resource::equals);
+  }
+
+  void forget(Predicate<String> resources) {
     SortedMap<String, byte[]> entries = new TreeMap<>();
     try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
@@ -71,7 +76,7 @@ final class Deploys {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    entries.remove(resource);
+    entries.keySet().removeIf(resources);
     jar = Jars.of(entries);
     present = Programs.load(jar);
   }

@@ -1,8 +1,10 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +53,39 @@ class NewFieldsTest {
   void noInitialiserOrASimpleOneNeedsNoMigration(String field, String body, String value) {
     assertThat(deploy(field, body)).isEmpty();
     assertThat(deploys.read("show", "[]")).isEqualTo(value);
+  }
+
+  /** In docs/known-issues.md. */
+  @Test
+  void knownIssueAConstructorChangesANewFieldThroughToString() {
+    String source =
+        """
+        public class Main {
+          @Workflow public static void open(String key) { new Box(key); }
+          @Workflow public static int count(Box box) { return «0¦box.lines.size()»; }
+        }
+        class Box extends Entity {
+          «¦final List<String> lines = new ArrayList<>();»
+          final Label label = new Label(this);
+          final String title;
+          Box(String key) { super(key); title = "box " + label; }
+        }
+        class Label {
+          final Box box;
+          Label(Box box) { this.box = box; }
+          public String toString() { «¦box.lines.add("printed");» return "label"; }
+        }
+        """;
+    Deploys boxes = new Deploys(Releases.of(source, 0));
+    assertThat(boxes.write("open", "[\"old\"]")).isEqualTo("null");
+    boxes.deploy(Releases.of(source, 1));
+    assertThat(boxes.write("open", "[\"new\"]")).isEqualTo("null");
+
+    String stored = boxes.read("count", "[\"old\"]");
+    String made = boxes.read("count", "[\"new\"]");
+
+    assertThat(stored).isEqualTo("0");
+    assertThatThrownBy(() -> assertThat(made).isEqualTo(stored)).hasMessageContaining("\"1\"");
   }
 
   /**

@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -214,6 +215,22 @@ class OldMeaningsTest {
     signal();
     assertThat(deploy(2)).isEmpty();
     assertThat(centsAtTheEnd()).isEqualTo("7500");
+  }
+
+  /** In docs/known-issues.md. The test before is its control. */
+  @Test
+  void knownIssueDeletingAMoveRevivesCodeThatWasKeptWithoutAHistory() {
+    begin(
+        GO + "await(\"on\", () -> signals > 1); account.charge(«25¦2_500»);",
+        "«¦record At(Account account) {} @Migration(value = 2, from = \"on\", to = \"on\") At move(Account account) { return new At(account); }¦»");
+    assertThat(deploy(1)).isEmpty();
+    deploys.forget(resource -> resource.endsWith(".history")); // 0.4.0 wrote none.
+
+    deploy(2);
+    signal();
+    String cents = centsAtTheEnd();
+
+    assertThatThrownBy(() -> assertThat(cents).isEqualTo("7500")).hasMessageContaining("9975");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -158,6 +159,24 @@ class RunMigrationsTest {
 
     deploys.answerEffects("Job", "a", "[5]");
     assertThat(signalAndLook("a")).isEqualTo("null new[5]");
+  }
+
+  /** In docs/known-issues.md. The new code takes a list of numbers for one of texts. */
+  @Test
+  void knownIssueAnAnswerIsHandedOnToAWaitForOtherTypeArguments() {
+    String counts = "record Counts() implements Effect<List<Integer>> {}";
+    waitIn("return \"old\" + await(\"go\", ask(new Counts()));", counts);
+
+    List<String> obstacles =
+        deploy(
+            "return await(\"go\", ask(new Texts())).get(0);",
+            counts
+                + "record Texts() implements Effect<List<String>> {}"
+                + "record Asked(Answer<List<Integer>> answer) {}"
+                + MIGRATION
+                + "Asked adopt(Answer<List<Integer>> answer) { return new Asked(answer); }");
+
+    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @Test

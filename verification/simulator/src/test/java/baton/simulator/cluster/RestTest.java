@@ -85,6 +85,28 @@ class RestTest extends ClusterFixture {
     assertThat(eventLoop.runUntil(() -> restingNames().isEmpty(), 25 * SECOND)).isTrue();
   }
 
+  /** In docs/known-issues.md. */
+  @Test
+  void knownIssueARestingWorkerRefusesCallsLongAfterTheLoadHasEnded() {
+    cluster.settings = cluster.settings.with("busyPerSecond", 1);
+    form(5);
+    SimulatedProcess entrance = machineOf(1).process().orElseThrow();
+    List<Submission> lookup = List.of(new Submission.Lookup("none"));
+    for (long at = 0; at < 40 * SECOND; at += 200 * MILLI) {
+      eventLoop.after(at, () -> entrance.post(worker -> worker.submit(0, lookup, _ -> {})));
+    }
+    SimulatedMachine victim = machineOf(3);
+    eventLoop.runFor(35 * SECOND);
+    victim.makeNoisy(LONG_FAULT, noise);
+
+    eventLoop.runFor(10 * SECOND);
+
+    assertThat(restingNames()).containsExactly(victim.name());
+    assertThatThrownBy(() -> assertThat(statusOf(victim).room()).isPositive())
+        .isInstanceOf(AssertionError.class);
+    assertThat(eventLoop.runUntil(() -> statusOf(victim).room() > 0, 20 * SECOND)).isTrue();
+  }
+
   @Test
   void aSecondNoisyWorkerRestsTooSinceTheFirstIsStillNoisy() {
     formAndServe(6);
