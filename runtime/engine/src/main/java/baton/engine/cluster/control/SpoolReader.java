@@ -9,7 +9,6 @@ import baton.engine.cluster.port.SpoolNote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Reads one listed spool. While its epoch lasts, each read goes on from where the last one ended or
@@ -24,7 +23,9 @@ final class SpoolReader {
   private long epoch;
   private long nextOffset;
   private boolean hasSealed;
-  private final AtomicLong recordCount = new AtomicLong();
+
+  /** Only the job that reads writes it. */
+  private volatile long recordCount;
 
   SpoolReader(Log log, OpenSpools listed, Opened opened) {
     this.log = log;
@@ -34,9 +35,14 @@ final class SpoolReader {
     nextOffset = opened.firstOffset();
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
+  private void countRecord() {
+    recordCount++;
+  }
+
   /** Does not block. It rises with each record that is read. */
   long progress() {
-    return recordCount.get();
+    return recordCount;
   }
 
   Reading read() {
@@ -83,7 +89,7 @@ final class SpoolReader {
             records.add(found);
           }
           nextOffset = entry.offset() + 1;
-          recordCount.incrementAndGet();
+          countRecord();
         },
         latest -> note = Optional.of(latest));
     return new Reading(opened, epoch, note, List.copyOf(records));

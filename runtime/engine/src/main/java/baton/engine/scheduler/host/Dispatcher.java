@@ -190,7 +190,7 @@ final class Dispatcher {
     if (!parcel.needsCohort) {
       ready.addRetry(parcel, sealer.nextNumber());
     } else if (parcel.join.luggage().isEmpty()) {
-      if (cohorts.isCrowded()) {
+      if (cohorts.isCrowded() && parcel.pins != null) {
         policy.unpinCold(parcel);
       }
       cohorts.add(parcel);
