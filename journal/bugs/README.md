@@ -39,6 +39,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [An echoed secret entered the log, and a heading was a secret](access-2-secrets-in-answers-and-files.md)
 - [A caller could use up a webhook's or a user's ID](access-3-ids-that-baton-derives.md)
 - [True retries got a 409, and a wrapped cause kept an address](echo-1-true-retries-got-409.md)
+- [A request without pins ended its worker](cohort-request-without-pins.md)
 - [A reload of the console charged twice](console-reload-charged-twice.md)
 - [A worker with a full disk emptied the last copy](limits-4-a-full-worker-empties-the-last-copy.md)
 - [A bucket that was down filled the workers' disks](limits-3-a-scan-holds-up-compaction.md)
