@@ -29,3 +29,5 @@ Waiting for all of a fetch's recalls together gained nothing. Handing back from 
 **Tests.** Three in `AdmissionQueueTest`, of which one was an expected failure. In `SlowLoansTest`, `chainsThroughSeveralHotObjectsDoNotSpoilEachOthersCohorts` is new, and two expected failures now hold with their loads and limits.
 
 **Cost.** The end of a long batch may get its 503 after 8 s, where it might have run within 30. A host's other requests wait for its cohort's recalls, as the flood shows. Where requests queue even in the narrowest window, up to about twice as many are under way.
+
+**Still open.** Turning spools off redrew the new test's timings, and one of its three seeds then left 529 posts unanswered for two minutes. So the collapse is rarer, and not gone. The test keeps the setting that it was written with, and `knownIssueSuchChainsCanStillCollapse` has the timings that fail. Nobody else has read that change.
