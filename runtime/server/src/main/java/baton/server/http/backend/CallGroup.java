@@ -111,11 +111,14 @@ public final class CallGroup {
   }
 
   /**
-   * Runs that once, on the thread that next gives answers, unless those are the last. Look for
-   * earlier answers after this call, so that none is missed.
+   * Runs that once, when fewer than that many are unanswered: now, or on the thread that gives the
+   * answers. The last answers need not run it.
    */
-  public void onNextPart(Runnable listener) {
+  public void onNextPart(int unansweredCount, Runnable listener) {
     onNextPart.set(listener);
+    if (unanswered.get() != unansweredCount && onNextPart.compareAndSet(listener, null)) {
+      listener.run();
+    }
   }
 
   public int unansweredCount() {

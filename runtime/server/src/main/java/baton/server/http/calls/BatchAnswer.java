@@ -28,13 +28,9 @@ final class BatchAnswer implements CallsAnswer {
 
   private static final int LINE_OVERHEAD_BYTES = "{\"entry\":9999,\"reply\":}\n".length();
 
-  // How long a part gathers replies, by the age of its post: see pauseNanos.
-  private static final double MIN_PAUSE_SHARE = 0.25;
-  private static final double WHOLE_SHARE_AT_NANOS = 200e6;
-  private static final long MAX_PAUSE_NANOS = 100_000_000;
-
   private final HttpExchange exchange;
   private final CallEntry[] entries;
+  private final PartPace pace;
   private final BitSet sentEntries = new BitSet();
 
   // Null if the request has no call to run.
@@ -42,7 +38,8 @@ final class BatchAnswer implements CallsAnswer {
   private BiPredicate<CallEntry, SubmissionReply> isFinal;
   private ObjIntConsumer<SubmissionReply> onSent;
 
-  BatchAnswer(HttpExchange exchange, CallEntry[] entries) {
+  BatchAnswer(HttpExchange exchange, CallEntry[] entries, PartPace pace) {
+    this.pace = pace;
     this.exchange = exchange;
     this.entries = entries;
   }
@@ -56,23 +53,13 @@ final class BatchAnswer implements CallsAnswer {
     this.isFinal = isFinal;
     this.onSent = onSent;
     if (exchange.acceptsLines()) {
-      calls.onNextPart(this::sendPartSoon);
+      calls.onNextPart(calls.unansweredCount(), this::sendPartSoon);
     }
   }
 
+  /** The last reply waits for no turn, since it goes with the response. */
   private void sendPartSoon() {
-    exchange.continueAfter(pauseNanos(), this::sendPart);
-  }
-
-  /**
-   * A write costs as much as dozens of calls, and the replies of a busy cluster trickle in. So a
-   * part waits for company, by a share of the post's age that grows with that age, since long waits
-   * are the sign that processors are short. The last reply never waits. See journal page 483.
-   */
-  private long pauseNanos() {
-    long ageNanos = System.nanoTime() - exchange.arrivedNanos();
-    double share = Math.max(MIN_PAUSE_SHARE, ageNanos / WHOLE_SHARE_AT_NANOS);
-    return (long) Math.min(MAX_PAUSE_NANOS, share * ageNanos);
+    exchange.continueAfter(pace.takeTurn(System.nanoTime()), this::sendPart);
   }
 
   private void sendPart() {
@@ -93,16 +80,16 @@ final class BatchAnswer implements CallsAnswer {
         call++;
       }
     }
-    if (ready.isEmpty()) {
-      calls.onNextPart(this::sendPartSoon);
-      if (calls.unansweredCount() != unansweredCount) {
-        sendPartSoon(); // Answers came while nobody listened.
-      }
-      return;
-    }
     int partBytes = (int) bytes;
-    exchange.sendsPart(partBytes, () -> part(ready, partBytes));
-    sendPartSoon();
+    if (!ready.isEmpty() && !exchange.sendsPart(partBytes, () -> part(ready, partBytes))) {
+      // A client that does not read is tried ever more rarely, and takes no turns from the others.
+      long ageNanos = System.nanoTime() - exchange.arrivedNanos();
+      exchange.continueAfter(Math.min(ageNanos / 4, PartPace.MAX_PAUSE_NANOS), this::sendPart);
+    } else if (bytes >= MAX_PART_BYTES) {
+      sendPartSoon();
+    } else {
+      calls.onNextPart(unansweredCount, this::sendPartSoon);
+    }
   }
 
   private Response part(BitSet ready, int expectedBytes) {

@@ -44,6 +44,7 @@ public final class CallRoutes {
   private final Backend backend;
   private final HttpMetrics metrics;
   private final WorkflowMetrics workflows;
+  private final PartPace partPace = new PartPace(System.nanoTime());
 
   public CallRoutes(Backend backend, HttpMetrics metrics) {
     this.backend = backend;
@@ -163,7 +164,7 @@ public final class CallRoutes {
         () -> requireRoom(exchange), // It may have waited for a parser behind others.
         (catalogue, unordered, isWanted) ->
             BatchReader.read(catalogue, running, exchange, unordered, isWanted),
-        entries -> new BatchAnswer(exchange, entries));
+        entries -> new BatchAnswer(exchange, entries, partPace));
   }
 
   /** Reads a batch, runs none of it, and lists the entries that fit no workflow. */
