@@ -18,6 +18,7 @@ import baton.workloads.WorkloadSize;
 import baton.workloads.profiles.Profile;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +46,12 @@ import picocli.CommandLine.Spec;
 public final class FleetCommand implements Callable<Integer> {
   private record Traffic(
       Path app, List<List<WorkloadCall>> setup, LongFunction<WorkloadCall> load) {}
+
+  enum Victim {
+    WORKER,
+    HOT,
+    LEADER
+  }
 
   private static final int SETUP_CALLS_PER_SECOND = 20_000;
   private static final long FAULT_AT_MICROS = 300_000;
@@ -92,8 +99,19 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(names = "--leave", description = "Has the second worker leave as the last run begins.")
   boolean leaves;
 
-  @Option(names = "--kill", description = "Kills the second worker, in the last run.")
-  boolean kills;
+  @Option(
+      names = "--kill",
+      paramLabel = "WHOM",
+      arity = "0..1",
+      fallbackValue = "WORKER",
+      split = ",",
+      description = "Kills one in each of the last runs: ${COMPLETION-CANDIDATES}.")
+  List<Victim> victims = new ArrayList<>();
+
+  @Option(
+      names = "--cpu",
+      description = "Code takes the processor time that it takes here, so no run repeats exactly.")
+  boolean chargesCpu;
 
   @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for `baton worker`.")
   Map<String, String> overrides = new LinkedHashMap<>();
@@ -112,8 +130,8 @@ public final class FleetCommand implements Callable<Integer> {
         || Math.min(roundTripMillis, freezeMillis) < 0) {
       throw new UsageException("Each count must be at least 1, and no time may be negative.");
     }
-    if (leaves && workerCount == 1) {
-      throw new UsageException("The only worker cannot leave.");
+    if (workerCount <= victims.size() + (leaves ? 1 : 0)) {
+      throw new UsageException("One worker must be left.");
     }
     Settings settings = Settings.DEFAULT;
     for (Map.Entry<String, String> each : overrides.entrySet()) {
@@ -134,12 +152,24 @@ public final class FleetCommand implements Callable<Integer> {
       if (leaves && run == runCount - 1) {
         fleet.leave(1, 0);
       }
-      if (kills && run == runCount - 1 && workerCount > 1) {
-        fleet.kill(1, FAULT_AT_MICROS);
+      if (runCount - run <= victims.size()) {
+        fleet.kill(
+            rankOf(victims.reversed().get((int) (runCount - 1 - run)), fleet), FAULT_AT_MICROS);
+      }
+      if (chargesCpu) {
+        fleet.chargeCpu(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
       }
       print(fleet.run(Burst.encode(program, calls), rate, postSize), frozenMicros);
     }
     return 0;
+  }
+
+  private static int rankOf(Victim victim, FleetSimulation fleet) {
+    return switch (victim) {
+      case WORKER -> 1;
+      case HOT -> fleet.busiestHost();
+      case LEADER -> 0;
+    };
   }
 
   private Traffic ofProfile() {
@@ -179,9 +209,10 @@ public final class FleetCommand implements Callable<Integer> {
             .toArray();
     PrintWriter out = spec.commandLine().getOut();
     out.printf(
-        "p50 %.1f ms, p99 %.1f ms; %,d batches, %,d manifests, %,d records in the log%n",
+        "p50 %.1f ms, p99 %.1f ms, longest %.1f ms; %,d batches, %,d manifests, %,d records in the log%n",
         waits[rate / 2] / 1e3,
         waits[(int) (0.99 * rate)] / 1e3,
+        waits[rate - 1] / 1e3,
         run.counters().get("batches_opened"),
         run.counters().get("manifests_committed"),
         run.appendCount());
@@ -226,6 +257,10 @@ public final class FleetCommand implements Callable<Integer> {
     for (PauseStage stage : PauseStage.values()) {
       stages.add(stage.label() + " " + run.counters().getOrDefault(stage.counter(), 0L));
     }
+    out.printf(
+        "  %,d positions to replay, of which hosts had kept %,d%n",
+        run.counters().getOrDefault("positions_replayed", 0L),
+        run.counters().getOrDefault("positions_kept", 0L));
     int[] counts =
         new int[1 + (int) (Arrays.stream(run.answeredMicros()).max().orElseThrow() / STEP_MICROS)];
     Arrays.stream(run.answeredMicros()).forEach(at -> counts[(int) (at / STEP_MICROS)]++);

@@ -10,12 +10,14 @@ import baton.engine.cluster.settings.Settings;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -90,6 +92,28 @@ public final class FleetSimulation {
     }
   }
 
+  /** From now on, code takes as long as that clock of the processor's time says. */
+  public void chargeCpu(LongSupplier cpuNanos) {
+    cluster.cpuNanos = cpuNanos;
+  }
+
+  /** The rank of the worker that has hosted the most requests. */
+  public int busiestHost() {
+    List<SimulatedMachine> members = members();
+    return members.indexOf(
+        Collections.max(
+            members,
+            Comparator.comparingLong(
+                machine ->
+                    machine
+                        .process()
+                        .orElseThrow()
+                        .worker
+                        .status()
+                        .counters()
+                        .getOrDefault("hosted_requests", 0L))));
+  }
+
   public void idle(long micros) {
     loop.runFor(micros);
   }
@@ -128,7 +152,8 @@ public final class FleetSimulation {
     List<SimulatedMachine> members = members();
     members.forEach(machine -> machine.traffic = new LongSummaryStatistics());
     Map<String, Long> counters = new TreeMap<>();
-    addCounters(counters, -1);
+    List<SimulatedProcess> processes = cluster.processes(); // Some may die in the run.
+    addCounters(processes, counters, -1);
     long appendCount = cluster.log.appendCount();
     SubmissionReply[] replies = new SubmissionReply[calls.size()];
     long[] sent = new long[calls.size()];
@@ -153,7 +178,7 @@ public final class FleetSimulation {
     if (!loop.runUntil(() -> openPostCount == 0, (long) micros + PATIENCE_MICROS)) {
       throw new AssertionError(openPostCount + " posts have no answer");
     }
-    addCounters(counters, 1);
+    addCounters(processes, counters, 1);
     return new Measured(
         replies,
         sent,
@@ -190,8 +215,9 @@ public final class FleetSimulation {
     }
   }
 
-  private void addCounters(Map<String, Long> sums, int sign) {
-    for (SimulatedProcess process : cluster.processes()) {
+  private static void addCounters(
+      List<SimulatedProcess> processes, Map<String, Long> sums, int sign) {
+    for (SimulatedProcess process : processes) {
       process
           .worker
           .status()
@@ -206,6 +232,7 @@ public final class FleetSimulation {
             .map(ClusterMember::name)
             .toList();
     List<SimulatedMachine> machines = new ArrayList<>(cluster.machines);
+    machines.removeIf(machine -> machine.process().isEmpty());
     machines.sort(Comparator.comparingInt(machine -> names.indexOf(machine.name())));
     return machines;
   }

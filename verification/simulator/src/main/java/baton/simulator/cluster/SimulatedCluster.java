@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The simulated machines, with the network and the log that they share. */
 final class SimulatedCluster {
@@ -74,6 +75,9 @@ final class SimulatedCluster {
   boolean isTimed;
 
   long frameMicros;
+
+  /** The processor time so far. Every event and job takes what it adds, so no seed repeats. */
+  LongSupplier cpuNanos = () -> 0;
 
   /** Added to each job that appends to the log. */
   long appendMicros;

@@ -56,6 +56,7 @@ final class SimulatedProcess implements Platform {
   /** How long the peer messages of the present run of events have taken so far. */
   private long sendingMicros;
 
+  private long cpuMicros;
   private long frozenUntil;
   private long busyUntil;
   private long runningMicros;
@@ -180,6 +181,7 @@ final class SimulatedProcess implements Platform {
   @Override
   public void send(String address, byte[] peerMessage) {
     if (cluster.isTimed) {
+      sendingMicros += takeCpuMicros();
       sendingMicros +=
           cluster.frameMicros + peerMessage.length * cluster.frameMicros / BYTES_AS_DEAR_AS_A_FRAME;
       eventLoop.after(sendingMicros, () -> cluster.network.send(machine, address, peerMessage));
@@ -360,6 +362,7 @@ final class SimulatedProcess implements Platform {
     int writesBefore = machine.disk.writeCount();
     long appendsBefore = cluster.log.appendCount();
     var _ = cluster.log.links.takeJobMicros();
+    var _ = takeCpuMicros();
     try {
       Runnable result = job.run();
       long micros = timedOut ? eventLoop.span(10 * MILLI, 2 * SECOND) : cluster.jobMicros();
@@ -369,7 +372,7 @@ final class SimulatedProcess implements Platform {
         micros += machine.diskLagMicros;
         cluster.disksLagUntil = Math.max(cluster.disksLagUntil, eventLoop.now() + micros);
       }
-      long totalMicros = micros + cluster.takeSpentMicros();
+      long totalMicros = micros + cluster.takeSpentMicros() + takeCpuMicros();
       Runnable end = () -> eventLoop.after(totalMicros, () -> post(_ -> result.run()));
       if (machine.disk.writeCount() > writesBefore) {
         machine.disk.stall.pass(end);
@@ -406,12 +409,14 @@ final class SimulatedProcess implements Platform {
       return;
     }
     cluster.runningEnvironment = environment;
+    var _ = takeCpuMicros();
     try {
       while (!inbox.isEmpty()) {
         inbox.remove().accept(worker);
       }
       worker.flush();
       if (cluster.isTimed) {
+        sendingMicros += takeCpuMicros();
         stopThread(sendingMicros + Math.max(0, Math.ceilDiv(restNanos, 1_000)));
         sendingMicros = 0;
         restNanos = 0;
@@ -422,6 +427,12 @@ final class SimulatedProcess implements Platform {
     } catch (PoisonRequests.ProcessDeath _) {
       cluster.poisonRequests.restart(machine);
     }
+  }
+
+  private long takeCpuMicros() {
+    long earlierMicros = cpuMicros;
+    cpuMicros = cluster.cpuNanos.getAsLong() / 1_000;
+    return cpuMicros - earlierMicros;
   }
 
   private void whenThawed(Runnable action) {
