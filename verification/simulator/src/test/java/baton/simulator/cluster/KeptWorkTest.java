@@ -27,6 +27,17 @@ class KeptWorkTest {
         .allSatisfy(each -> assertThat(each.get(PauseStage.DRAIN.counter())).isBetween(1L, 100L));
   }
 
+  @Test
+  void aLargerClusterLeavesNoMoreToReplay() {
+    Settings settings =
+        Settings.DEFAULT.with("snapshotRequests", 400).with("snapshotMillis", 5_000);
+    FleetSimulation fleet = new FleetSimulation(1, new RelayProgram(0, 0), settings, 40, MILLI);
+
+    Map<String, Long> counters = fleet.run(callsFrom(0), 8_000, 20).counters();
+
+    assertThat(counters).containsEntry("early_snapshots", 1L);
+  }
+
   private static Map<String, Long> killing(int victim) {
     Settings settings =
         Settings.DEFAULT.with("snapshotRequests", 1_000_000).with("snapshotMillis", 5_000);

@@ -22,7 +22,7 @@ public record SnapshotSettings(
         int snapshotMillis,
     @Help(
             "Several workers take a snapshot up to five times as often, once this many requests for "
-                + "each of them have run since the last. That shortens a failover under load.")
+                + "each of them, up to 16, have run since the last. That shortens a failover under load.")
         @Agreed
         @Range(min = 1)
         int snapshotRequests,

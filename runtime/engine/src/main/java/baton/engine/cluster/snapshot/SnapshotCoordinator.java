@@ -51,6 +51,9 @@ public final class SnapshotCoordinator {
 
   private static final int MAX_SNAPSHOTS_IN_A_PERIOD = 5;
 
+  /** One busy object's calls are replayed in order, however many workers there are. */
+  private static final int MAX_WORKERS_THAT_SHORTEN_A_REPLAY = 16;
+
   /** Early snapshots may write this much for each request that they spare a replay. */
   private static final int EARLY_BYTES_FOR_A_REQUEST = 1 << 10;
 
@@ -232,7 +235,8 @@ public final class SnapshotCoordinator {
     long count = ordering.progress().ranPosition() - latest.position();
     int workerCount = channel.roster().size();
     return workerCount > 1
-        && count / workerCount >= settings.snapshotRequests()
+        && count / Math.min(workerCount, MAX_WORKERS_THAT_SHORTEN_A_REPLAY)
+            >= settings.snapshotRequests()
         && count >= lastDeltaBytes / EARLY_BYTES_FOR_A_REQUEST;
   }
 
