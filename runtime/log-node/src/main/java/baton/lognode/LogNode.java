@@ -82,7 +82,6 @@ public final class LogNode {
   private final Pledges pledges;
   private final Admission admission;
   private final OwnSpools spools;
-  private final SpoolCopier spoolCopier;
   private final DiskProbe disk = new DiskProbe();
   private final SelfFencer fencer = new SelfFencer(disk, this::healthOfPeers);
   private volatile Optional<RunningKafka> started = Optional.empty();
@@ -103,7 +102,6 @@ public final class LogNode {
     filter = new RaftFilter(peers::controller);
     pledges = new Pledges(peers, filter, () -> started.flatMap(RunningKafka::position));
     spools = new OwnSpools(settings, folder);
-    spoolCopier = new SpoolCopier(peers, folder, spools);
     admission = new Admission(settings, folder, peers, pledges);
   }
 
@@ -143,7 +141,6 @@ public final class LogNode {
       new SpoolDoubts(folder).noteStart(admission.mark());
       times.ended("waiting for peers");
     }
-    long admittedNanos = System.nanoTime();
     new VoterAddresses(
             LogNodeSettings.CONTROLLER_LISTENER,
             admission.heardPeers().stream()
@@ -180,12 +177,9 @@ public final class LogNode {
         });
     admission.awaitHarmlessBroker(kafka);
     spools.openBeforeTheBroker(kafka.image(), trustDisk);
-    spoolCopier.copyBeforeTheBroker(kafka, admission.heardPeers(), admittedNanos);
     Watches.vital("log-start-offsets", () -> trims.keepCopying(kafka::replicasByName));
     kafka.startBroker(folder.salvage());
     Watches.repeated("spool-notes", POLL_MILLIS, () -> spools.follow(kafka));
-    Watches.repeated(
-        "spool-copier", SpoolCopier.POLL_MILLIS, () -> spoolCopier.copyFromThoseThatAreBack(kafka));
     Watches.vital(
         "committed-offsets",
         () -> new CommittedOffsets(folder).keepCopying(kafka::committedOffsets));
@@ -220,7 +214,7 @@ public final class LogNode {
     public byte[] answer(PeerRequest request) throws IOException {
       return switch (request) {
         case BatchRequest batches -> new Donors(peers, folder).answer(batches);
-        case SpoolRequest spool -> spoolCopier.answer(spool, started);
+        case SpoolRequest spool -> spools.answer(spool, started);
         case AddressChange change -> {
           addressChanges.consider(change);
           yield new byte[0];
@@ -254,9 +248,7 @@ public final class LogNode {
     if (!kafka.hasVote() || !kafka.hearsController()) {
       return Optional.of("no controller");
     }
-    return kafka.isInSyncEverywhere() && !spoolCopier.isBehind(kafka)
-        ? Optional.empty()
-        : Optional.of("catching up");
+    return kafka.isInSyncEverywhere() ? Optional.empty() : Optional.of("catching up");
   }
 
   private void prepareToStop() {

@@ -2,7 +2,6 @@ package baton.lognode;
 
 import baton.command.Flags;
 import baton.engine.cluster.port.Streams;
-import baton.server.kafka.SpoolTopic;
 import baton.server.kafka.status.LogNodePorts;
 import baton.server.net.Address;
 import java.nio.file.Path;
@@ -135,7 +134,6 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
 
   private static void addDurability(Properties kafka) {
     kafka.put("log.flush.interval.messages", "1");
-    kafka.put(SpoolTopic.BROKER_SETTING, "true");
     kafka.put("default.replication.factor", "3");
     kafka.put("min.insync.replicas", "2");
     kafka.put("unclean.leader.election.enable", "false");

@@ -5,15 +5,16 @@ import baton.lognode.OwnSpool.Place;
 import baton.lognode.folder.KafkaFolder;
 import baton.lognode.folder.SpoolDoubts;
 import baton.lognode.folder.SpoolFolder;
+import baton.lognode.folder.SpoolRepair;
 import baton.server.kafka.SpoolTopic;
+import baton.server.kafka.status.SpoolRequest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
@@ -26,20 +27,10 @@ final class OwnSpools {
   private final LogNodeSettings settings;
   private final KafkaFolder folder;
   private final Map<String, OwnSpool> byTopic = new ConcurrentHashMap<>();
-  private volatile boolean isTrusted;
 
   OwnSpools(LogNodeSettings settings, KafkaFolder folder) {
     this.settings = settings;
     this.folder = folder;
-  }
-
-  List<OwnSpool> all() {
-    return List.copyOf(byTopic.values());
-  }
-
-  /** Empty until this node has judged what that spool may have lost. */
-  Optional<OwnSpool> ofTopic(String topic) {
-    return Optional.ofNullable(byTopic.get(topic));
   }
 
   /**
@@ -47,21 +38,22 @@ final class OwnSpools {
    *
    * @param image one in which the last run's broker is fenced
    */
-  void openBeforeTheBroker(MetadataImage image, boolean isDiskTrusted) throws IOException {
-    isTrusted = isDiskTrusted;
+  void openBeforeTheBroker(MetadataImage image, boolean isTrusted) throws IOException {
     SpoolDoubts doubts = new SpoolDoubts(folder);
     for (Place place : placesIn(image)) {
       SpoolFolder files = filesOf(place);
       if (!files.hasFiles()) {
         doubts.raise(files, Extent.ANY_RECORD);
+        Files.createDirectories(files.replica());
+        new SpoolRepair(files).run(); // Kafka would drop a note below the last trim.
       }
       Extent found = judge(doubts, files);
       int lastEpoch =
           image.topics().getPartition(place.topicId(), place.partition().partition()).leaderEpoch;
-      OwnSpool spool = new OwnSpool(place, files, lastEpoch + 1, found, isTrusted);
+      OwnSpool spool = new OwnSpool(place, lastEpoch + 1);
       try (var appender = files.openForAppends(place.topicId().toString())) {
         if (found != Extent.NONE || isTrusted) {
-          spool.writeNote(appender);
+          spool.noteStart(appender, found, isTrusted);
         }
       }
       byTopic.put(place.partition().topic(), spool);
@@ -94,12 +86,27 @@ final class OwnSpools {
   /** As a rule it has just been made. If not, this disk has missed it, and has lost all. */
   private void open(Place place, RunningKafka kafka, Partition replica) throws IOException {
     int epoch = replica.getLeaderEpoch();
-    Extent found = epoch == 0 ? Extent.NONE : Extent.ANY_RECORD;
-    OwnSpool spool = new OwnSpool(place, filesOf(place), epoch, found, isTrusted && epoch > 0);
-    if (found != Extent.NONE) {
-      spool.writeNote(kafka, replica);
+    OwnSpool spool = new OwnSpool(place, epoch);
+    if (epoch > 0) {
+      spool.note(kafka, replica, Extent.ANY_RECORD);
     }
     byTopic.put(place.partition().topic(), spool);
+  }
+
+  /**
+   * A peer of 0.4.0 starts only once it has copied this spool. The page lacks what the running
+   * broker has trimmed, which the files tell only seconds later.
+   */
+  byte[] answer(SpoolRequest request, Optional<RunningKafka> kafka) throws IOException {
+    if (!(SpoolFolder.find(folder, request.topic()).orElse(null) instanceof SpoolFolder spool)) {
+      return new byte[0];
+    }
+    long trimmedOffset =
+        kafka
+            .map(running -> running.replicasByName().get(spool.name()))
+            .map(replica -> replica.trimmedOffset())
+            .orElse(0L);
+    return spool.pageFrom(Math.max(request.offset(), trimmedOffset));
   }
 
   private SpoolFolder filesOf(Place place) {
@@ -111,16 +118,13 @@ final class OwnSpools {
     List<Place> all = new ArrayList<>();
     for (TopicImage topic : image.topics().topicsById().values()) {
       if (SpoolTopic.isNamed(topic.name())) {
-        Set<Integer> peers = new HashSet<>();
-        topic.partitions().values().forEach(each -> peers.addAll(Replicas.toList(each.replicas)));
-        peers.remove(self);
         topic
             .partitions()
             .forEach(
                 (number, each) -> {
                   if (Replicas.contains(each.replicas, self)) {
                     var partition = new TopicPartition(topic.name(), number);
-                    all.add(new Place(self, partition, topic.id(), peers));
+                    all.add(new Place(self, partition, topic.id()));
                   }
                 });
       }

@@ -13,9 +13,9 @@
  * the longest copy is elected, but only on an operator's word if two are lost. {@code
  * ControllerHistory} compares the controllers' epochs, trimmed ones too, so that a later folder
  * does not overwrite old copies that have run since. {@code Scrubber} checks the node's own files,
- * and {@code Mender} fills a gap from a peer, so that the records behind damage are kept. Kafka
- * does not replicate a spool, so {@code SpoolCopier} adds the peers' records to it at each start.
- * {@code OwnSpool} notes in it what it may have lost, so that a leader does not go on without that.
+ * and {@code Mender} fills a gap from a peer, so that the records behind damage are kept. Nothing
+ * mends a spool of 0.4.0. {@code OwnSpool} notes in it what it may have lost, and the workers
+ * decide.
  *
  * <p>A node that has pledged has its controller ignore the missing one ({@code RaftFilter}), and
  * its peer can then <em>vouch</em> for it. In the first minute of a silence it only notes, in the

@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.SpoolNote;
+import baton.engine.cluster.port.SpoolNote.Extent;
 import baton.engine.cluster.port.Streams;
 import baton.lognode.folder.KafkaFolder;
 import baton.lognode.folder.Segment;
 import baton.server.kafka.KafkaLog;
-import baton.server.kafka.KafkaSettings;
 import baton.server.kafka.SpoolTopic;
 import baton.server.kafka.Topic;
 import java.io.IOException;
@@ -22,11 +22,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -35,12 +35,17 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What the commit protocol assumes of a {@link Spool}, on real log nodes. */
+/** What a takeover assumes of a {@link Spool} of 0.4.0, on real log nodes. */
 @Tag("processes")
 @Timeout(600)
 class SpoolsOnKafkaTest {
   /** What a new connection shows. */
-  private record Seen(long epoch, List<String> records, Optional<SpoolNote> note) {}
+  private record Seen(long epoch, List<String> records, List<SpoolNote> notes) {
+    boolean mayHaveLostRecordsOf(long earlierEpoch) {
+      return notes.stream()
+          .anyMatch(note -> note.isOfARunAfter(earlierEpoch) && note.lost() == Extent.ANY_RECORD);
+    }
+  }
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
@@ -57,9 +62,19 @@ class SpoolsOnKafkaTest {
     prepareSpools();
   }
 
-  private void prepareSpools() throws InterruptedException {
-    while (patiently(log::prepareSpools).isEmpty()) {
-      Thread.sleep(100);
+  /** As a leader of 0.4.0 does. */
+  private void prepareSpools() throws Exception {
+    nodes.awaitReady(0, 1, 2);
+    String name = SpoolTopic.nameFor(Topic.idOf(nodes.settings()));
+    Map<String, String> settings =
+        Map.of(
+            "min.insync.replicas", "1",
+            "retention.ms", "-1",
+            "segment.ms", "1000",
+            "message.timestamp.after.max.ms", Long.toString(Long.MAX_VALUE));
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", nodes.address(0).toString()))) {
+      var replicas = Map.of(0, List.of(0), 1, List.of(1), 2, List.of(2));
+      admin.createTopics(List.of(new NewTopic(name, replicas).configs(settings))).all().get();
     }
   }
 
@@ -91,7 +106,7 @@ class SpoolsOnKafkaTest {
     nodes.kill(0, 1, 2);
     nodes.startAll();
 
-    assertThat(read(0).records()).containsOnly("outlasts a blackout", "kept");
+    assertThat(read(0).records()).containsOnly("outlasts a blackout");
     assertThat(read(0).epoch()).isNotEqualTo(otherEpoch);
     assertThat(read(1).epoch()).isNotIn(epoch, onOldDisk.epoch());
   }
@@ -111,7 +126,7 @@ class SpoolsOnKafkaTest {
     }
 
     assertThatThrownBy(() -> before.trim(0)).isInstanceOf(LogUnavailable.class);
-    while (read(1).note().filter(note -> note.hasRunSince(epoch)).isEmpty()) {
+    while (read(1).notes().stream().noneMatch(note -> note.hasRunSince(epoch))) {
       Thread.sleep(100);
     }
   }
@@ -131,91 +146,6 @@ class SpoolsOnKafkaTest {
   }
 
   @Test
-  void whatTwoSpoolsHoldOutlastsEveryDiskBeingReplacedInTurn() throws Exception {
-    for (int node = 0; node < 3; node++) {
-      nodes.copyDisk(node);
-    }
-    append(0, "committed").close();
-    append(1, "committed").close();
-
-    for (int turn = 0; turn < 6; turn++) {
-      int node = turn % 3;
-      nodes.kill(node);
-      if (turn < 3) {
-        nodes.restoreDisk(node);
-      } else {
-        nodes.wipeDisk(node);
-      }
-      nodes.start(node);
-      nodes.awaitServing(node);
-      nodes.awaitInSync(0, 1, 2);
-
-      assertThat(read(node).records()).containsOnlyOnce("committed");
-      assertThat(mayShareALoss(node, (node + 2) % 3)).isFalse();
-    }
-    assertThat(nodes.output()).doesNotContain("is damaged");
-  }
-
-  @Test
-  void soItDoesIfACopyIsOlderThanTheSpools() throws Exception {
-    nodes.awaitReady(0, 1, 2);
-    nodes.copyDisk(0);
-    log.close();
-    KafkaSettings later = nodes.settings("later", new Properties());
-    Topic.prepare(later);
-    log = new KafkaLog(later);
-    prepareSpools();
-    append(0, "committed").close();
-    append(1, "committed").close();
-    var _ = patiently(() -> log.append(Streams.CONTROL, List.of(new byte[1])));
-
-    nodes.kill(0);
-    nodes.restoreDisk(0);
-    nodes.start(0);
-    nodes.awaitServing(0);
-
-    assertThat(read(0).records()).containsOnlyOnce("committed");
-  }
-
-  @Test
-  void aNodeThatStartedWithoutAPeerCopiesItsSpoolOnceItIsBack() throws Exception {
-    nodes.awaitReady(0, 1, 2);
-    nodes.copyDisk(0);
-    append(0, "committed").close();
-    append(1, "committed").close();
-    nodes.kill(1);
-    nodes.awaitOutput("this node can now vouch for");
-    nodes.stop(0);
-    nodes.restoreDisk(0);
-    nodes.start(0);
-    nodes.awaitReady(0);
-    assertThat(read(0).records()).isEmpty();
-
-    nodes.start(1);
-    nodes.awaitReady(1, 0);
-
-    assertThat(read(0).records()).containsOnlyOnce("committed");
-  }
-
-  @Test
-  void aNodeThatCopiesASpoolSealsIt() throws Exception {
-    nodes.awaitReady(0, 1, 2);
-    nodes.stop(0);
-    long offset = patiently(() -> appendOnce(1));
-
-    nodes.start(0);
-    nodes.awaitServing(0);
-
-    assertThat(patiently(() -> appendOnce(1))).isGreaterThan(offset + 1);
-  }
-
-  private long appendOnce(int node) {
-    try (Spool spool = log.spool(node)) {
-      return spool.append(new byte[1]);
-    }
-  }
-
-  @Test
   void theOtherSpoolsTakeNewConnectionsWhileANodeIsDown() throws Exception {
     append(0, "before").close();
 
@@ -231,11 +161,11 @@ class SpoolsOnKafkaTest {
   }
 
   @Test
-  void twoSpoolsThatHaveLostRecordsSaySoUntilTheOperatorAcceptsThat() throws Exception {
+  void aSpoolThatHasLostRecordsSaysSoAfterEveryRestart() throws Exception {
     append(0, "committed").close();
     append(1, "committed").close();
     append(1, "later").close();
-    long epoch = read(1).epoch();
+    long[] epochs = {read(0).epoch(), read(1).epoch(), read(2).epoch()};
     nodes.awaitReady(0, 1, 2);
 
     nodes.kill(0, 1, 2);
@@ -243,26 +173,38 @@ class SpoolsOnKafkaTest {
     spoil(1, "committed");
     nodes.startAll();
     nodes.awaitReady(0, 1, 2);
-
-    assertThat(mayShareALoss(0, 1)).isTrue();
-    assertThat(read(1).note().orElseThrow().loss().affects(epoch)).isTrue();
-
     nodes.kill(1);
     nodes.start(1);
     nodes.awaitReady(0, 1, 2);
 
-    assertThat(mayShareALoss(0, 1)).isTrue();
-
-    nodes.kill(2);
-    nodes.trustDisk(2);
-    nodes.start(2);
-    while (mayShareALoss(0, 1)) {
-      Thread.sleep(100);
-    }
+    assertThat(read(0).mayHaveLostRecordsOf(epochs[0])).isTrue();
+    assertThat(read(1).mayHaveLostRecordsOf(epochs[1])).isTrue();
+    assertThat(read(1).mayHaveLostRecordsOf(read(1).epoch())).isFalse();
+    assertThat(read(2).mayHaveLostRecordsOf(epochs[2])).isFalse();
   }
 
   @Test
-  void soDoesOneOnAnOldDiskBesideADamagedOne() throws Exception {
+  void soDoesOneWhoseFolderIsMissingAfterATrim() throws Exception {
+    for (int count = 0; count < 10; count++) {
+      append(2, "copied").close();
+    }
+    append(2, "committed").trim(10);
+    long epoch = read(2).epoch();
+    Path trims = folder.resolve("log-2/baton-trims");
+    while (!Files.exists(trims) || !Files.readString(trims).contains(" 2 10\n")) {
+      Thread.sleep(100);
+    }
+
+    nodes.stop(2);
+    Utils.delete(segmentsOf(2).getFirst().file().getParent().toFile());
+    nodes.start(2);
+    nodes.awaitReady(2);
+
+    assertThat(read(2).mayHaveLostRecordsOf(epoch)).isTrue();
+  }
+
+  @Test
+  void soDoesOneOnAnOldDisk() throws Exception {
     nodes.awaitReady(0, 1, 2);
     nodes.copyDisk(0);
     KafkaFolder disk = new KafkaFolder(folder.resolve("log-0"));
@@ -270,15 +212,14 @@ class SpoolsOnKafkaTest {
       Thread.sleep(200);
     }
     append(0, "committed").close();
-    append(1, "committed").close();
+    long epoch = read(0).epoch();
 
     nodes.kill(0, 1, 2);
     nodes.restoreDisk(0);
-    spoil(1, "committed");
     nodes.startAll();
     nodes.awaitReady(0, 1, 2);
 
-    assertThat(mayShareALoss(0, 1)).isTrue();
+    assertThat(read(0).mayHaveLostRecordsOf(epoch)).isTrue();
   }
 
   @Test
@@ -293,11 +234,6 @@ class SpoolsOnKafkaTest {
 
     assertThat(read(1).records()).containsOnly("kept");
     assertThat(nodes.output()).doesNotContain("afresh");
-  }
-
-  private boolean mayShareALoss(int one, int other) throws InterruptedException {
-    return read(one).note().orElse(null) instanceof SpoolNote ones
-        && read(other).note().filter(ones::mayShareALossWith).isPresent();
   }
 
   private void spoil(int node, String record) throws IOException {
@@ -319,7 +255,6 @@ class SpoolsOnKafkaTest {
     nodes.awaitReady(2);
 
     assertThat(read(2).records()).containsOnly("first", "last");
-    assertThat(read(2).note().orElseThrow().loss()).isEqualTo(SpoolNote.Loss.NONE);
 
     nodes.kill(2);
     nodes.wipeDisk(2);
@@ -329,35 +264,6 @@ class SpoolsOnKafkaTest {
 
     assertThat(read(2).records()).containsOnly("anew");
     assertThat(patiently(() -> log.append(Streams.CONTROL, List.of(new byte[1])))).hasSize(1);
-  }
-
-  @Test
-  void aSpoolThatIsCutOffBelowItsLastTrimKeepsWhatItCopies() throws Exception {
-    append(2, "damaged").close();
-    append(2, "copied").close();
-    append(2, "committed").trim(2);
-    append(0, "committed").close();
-    nodes.awaitReady(0, 1, 2);
-    Path trims = folder.resolve("log-2/baton-trims");
-    while (!Files.exists(trims) || !Files.readString(trims).contains(" 2 2\n")) {
-      Thread.sleep(100);
-    }
-
-    nodes.stop(2);
-    Path file = segmentsOf(2).getFirst().file();
-    Files.writeString(
-        file, Files.readString(file, ISO_8859_1).replace("damaged", "DAMAGED"), ISO_8859_1);
-    nodes.start(2);
-    nodes.awaitReady(2);
-    assertThat(read(2).records()).containsExactly("committed");
-
-    nodes.kill(2, 0);
-    nodes.wipeDisk(0);
-    nodes.start(2, 0);
-    nodes.awaitReady(2, 0);
-
-    assertThat(read(2).records()).containsExactly("committed");
-    assertThat(read(0).records()).containsExactly("committed");
   }
 
   @Test
@@ -404,9 +310,10 @@ class SpoolsOnKafkaTest {
           try (Spool spool = log.spool(node)) {
             List<String> records = new ArrayList<>();
             List<SpoolNote> notes = new ArrayList<>();
-            spool.visitFrom(
-                0, each -> records.add(new String(each.bytes(), ISO_8859_1)), notes::add);
-            return new Seen(spool.epoch(), records, notes.stream().reduce((_, later) -> later));
+            var _ =
+                spool.visitFrom(
+                    0, each -> records.add(new String(each.bytes(), ISO_8859_1)), notes::add);
+            return new Seen(spool.epoch(), records, notes);
           }
         });
   }

@@ -166,17 +166,11 @@ class CompatibilityData {
             JSON.writeValueAsString(List.of(request, cluster.call(List.of(request)).get(0))));
       }
       try (KafkaLog kafka = new KafkaLog(new KafkaSettings(log, "baton", new Properties()))) {
-        Await.until(
-            () -> {
-              churn(cluster, "Shelf/top", "describe");
-              return !ControlLogState.read(kafka).openSpools().isEmpty();
-            });
         JsonNode replies = cluster.call(List.of(request("in-cluster", "Member", "join", "di")));
         assertThat(replies.at("/0/status").asText()).isEqualTo("committed");
         cluster.kill("worker-0");
         cluster.kill("worker-1");
         ControlLogState state = ControlLogState.read(kafka);
-        assertThat(state.openSpools().all()).as("spools that the next leader reads").isNotEmpty();
         checkKeysAndReceiver(state);
       }
       return retried;

@@ -6,7 +6,6 @@ import baton.engine.cluster.control.Checkpoint;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
-import baton.engine.cluster.control.SpoolTail;
 import baton.engine.cluster.health.HealthMonitor;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.layout.JoinCandidate;
@@ -179,11 +178,6 @@ final class Generation implements MemberChannel {
     jobs.close();
     asLeader(leader -> leader.controlLog().close());
     memberRole.close();
-  }
-
-  /** Call it after {@link #close}. */
-  SpoolTail spoolTail() {
-    return leaderRole == null ? SpoolTail.NONE : leaderRole.controlLog().spoolTail();
   }
 
   Scheduler scheduler() {

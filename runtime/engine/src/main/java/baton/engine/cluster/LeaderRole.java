@@ -78,9 +78,6 @@ final class LeaderRole {
     peerSender = services.peerSender();
     this.channel = channel;
     controlLog = initialState.controlLog();
-    if (settings.batches().usesSpoolsAt(initialState.roster().version())) {
-      controlLog.openSpools(services.ports().platform().secretRandom());
-    }
     firstPosition = initialState.snapshot().position();
     ReferenceCheck references = new ReferenceCheck(services.ports().log(), initialState.logState());
     lossWatch = new LossWatch(clock, jobs, services.ports().log(), references);
@@ -273,9 +270,8 @@ final class LeaderRole {
   /** Places no more batches, and returns whether a snapshot holds all that were. */
   private boolean drain() {
     ordering.drain();
-    boolean areSpoolsClosed = controlLog.closeSpools();
     if (ordering.progress().isAllInSnapshot()) {
-      return areSpoolsClosed;
+      return true;
     }
     snapshotCoordinator.cutNow();
     return false;

@@ -6,8 +6,6 @@ import baton.engine.cluster.code.SwitchApproval;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
-import baton.engine.cluster.control.SpoolHandover;
-import baton.engine.cluster.control.SpoolTail;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.membership.FailoverHandler;
 import baton.engine.cluster.membership.Joiner;
@@ -47,9 +45,6 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
 
   /** What the last generation's scheduler has learnt, until the next has it. */
   private Scheduler.Legacy legacy = Scheduler.Legacy.NONE;
-
-  /** What this worker has left as a leader, until it enters a later generation. */
-  private Optional<SpoolHandover> handover = Optional.empty();
 
   /** For each deploy that this worker has been asked for in this generation, by its code's hash. */
   private final Map<String, SwitchApproval> approvals = new HashMap<>();
@@ -95,7 +90,6 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
   }
 
   void tick() {
-    handover.ifPresent(SpoolHandover::tick);
     if (generation != null) {
       generation.tick();
     } else if (joiner != null
@@ -174,7 +168,6 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
             services.peerSender(),
             services.localStore(),
             wonClaim,
-            handover.map(SpoolHandover::tail).orElse(SpoolTail.NONE),
             askedFor,
             this::founded);
   }
@@ -257,8 +250,6 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
         .entered(roster)
         .ifPresent(
             event -> services.telemetry().notice(event, "in generation " + roster.generation()));
-    handover.ifPresent(SpoolHandover::close);
-    handover = Optional.empty();
     sharedLog.heardOf(roster);
     services.settings().adopt(agreedSettings);
     generation = new Generation(services, roster, snapshot, this);
@@ -353,7 +344,6 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       membership.ledInVain();
     }
     retire();
-    handover.ifPresent(SpoolHandover::start);
     membership.exited();
     services.telemetry().pause().forget();
     seek();
@@ -392,7 +382,6 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     if (generation != null) {
       legacy = generation.scheduler().legacy();
       generation.close();
-      keep(generation.spoolTail());
       services.admission().generationEnded();
       ended.accept(generation);
     }
@@ -400,15 +389,6 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     leaderElect = null;
     generation = null;
     approvals.clear();
-  }
-
-  private void keep(SpoolTail tail) {
-    if (!tail.equals(SpoolTail.NONE)) {
-      handover =
-          Optional.of(
-              new SpoolHandover(
-                  services.telemetry(), services.newJobs().get(), services.ports().log(), tail));
-    }
   }
 
   private void asOutsider(Consumer<Joiner> action) {

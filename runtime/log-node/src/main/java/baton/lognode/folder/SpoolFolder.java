@@ -32,10 +32,6 @@ public record SpoolFolder(KafkaFolder folder, Path replica) {
     return !KafkaFolder.segmentsOf(replica).isEmpty();
   }
 
-  public long endOffset() throws IOException {
-    return new ReplicaFolder(replica).survey(0).endOffset();
-  }
-
   /** The answer to a {@link SpoolRequest}, whether or not Kafka runs. It leaves out damage. */
   public byte[] pageFrom(long offset) throws IOException {
     long wanted = Math.max(offset, new LogStartOffsets(folder).read().getOrDefault(name(), 0L));

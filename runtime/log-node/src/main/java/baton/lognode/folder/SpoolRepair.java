@@ -56,7 +56,9 @@ public final class SpoolRepair {
     LOG.error(
         "{} is damaged or incomplete; this node keeps its sound records, {}",
         spool.replica(),
-        extent == Extent.NONE ? "which are all that it needs" : "and copies the others' spools");
+        extent == Extent.NONE
+            ? "which are all that it needs"
+            : "and notes the loss for the workers");
     new SpoolDoubts(spool.folder()).raise(spool, extent);
     rewrite(batches);
   }

@@ -114,27 +114,26 @@ final class KafkaSpool implements Spool {
   }
 
   @Override
-  public void visitFrom(long offset, Consumer<Log.Entry> records, Consumer<SpoolNote> notes) {
-    var _ =
-        call(
-            () -> {
-              long next = Math.max(offset, find(ListOffsetsRequest.EARLIEST_TIMESTAMP).offset());
-              long end = find(ListOffsetsRequest.LATEST_TIMESTAMP).offset();
-              while (next < end) {
-                for (Record record : fetch(next)) {
-                  // A node of 0.4.0 copies its peers' notes along with their records.
-                  if (record.hasKey()) {
-                    Optional.of(NoteRecord.from(record).note())
-                        .filter(note -> note.node() == broker.id())
-                        .ifPresent(notes);
-                  } else {
-                    records.accept(new Log.Entry(next, Utils.toArray(record.value())));
-                  }
-                  next++;
-                }
+  public long visitFrom(long offset, Consumer<Log.Entry> records, Consumer<SpoolNote> notes) {
+    return call(
+        () -> {
+          long next = Math.max(offset, find(ListOffsetsRequest.EARLIEST_TIMESTAMP).offset());
+          long end = find(ListOffsetsRequest.LATEST_TIMESTAMP).offset();
+          while (next < end) {
+            for (Record record : fetch(next)) {
+              // A node of 0.4.0 copies its peers' notes along with their records.
+              if (record.hasKey()) {
+                Optional.of(NoteRecords.read(record))
+                    .filter(note -> note.node() == broker.id())
+                    .ifPresent(notes);
+              } else {
+                records.accept(new Log.Entry(next, Utils.toArray(record.value())));
               }
-              return next;
-            });
+              next++;
+            }
+          }
+          return end;
+        });
   }
 
   @Override

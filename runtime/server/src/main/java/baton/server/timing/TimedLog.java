@@ -101,11 +101,6 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   }
 
   @Override
-  public List<Integer> prepareSpools() {
-    return log.prepareSpools();
-  }
-
-  @Override
   public Spool spool(int node) {
     return log.spool(node);
   }

@@ -137,6 +137,7 @@ final class MadeHistory {
                 for (int offset = 0; offset < spooled.size(); offset++) {
                   visitor.accept(new Log.Entry(offset, spooled.get(offset)));
                 }
+                return (long) spooled.size();
               }
               return 0L;
             });

@@ -64,7 +64,7 @@ class SlowLinkTest {
       broker.millisPerKilobyte = 10;
       List<byte[]> records = new ArrayList<>();
 
-      spool.visitFrom(0, entry -> records.add(entry.bytes()), _ -> {});
+      var _ = spool.visitFrom(0, entry -> records.add(entry.bytes()), _ -> {});
 
       assertThat(records).containsExactly(large);
     }

@@ -21,6 +21,8 @@ final class TuningOptions {
   }
 
   Settings applyTo(Settings settings, int expectedWorkers, long heapBytes) {
+    Map<String, String> values = new LinkedHashMap<>(this.values);
+    values.remove("commitByMajority"); // A setting of 0.4.0, which must not stop an upgrade.
     try {
       Settings changed =
           SettingsTable.with(settings.with("expectedWorkers", expectedWorkers), values, heapBytes);

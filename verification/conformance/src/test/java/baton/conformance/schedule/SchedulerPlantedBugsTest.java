@@ -7,7 +7,6 @@ import baton.abi.values.RunnerThread;
 import baton.conformance.faults.FaultCampaign;
 import baton.simulator.cluster.FillSimulation;
 import baton.simulator.cluster.LastingFault;
-import baton.simulator.cluster.SpoolSimulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -50,8 +49,7 @@ class SchedulerPlantedBugsTest {
           Map.entry("TALLIES", 60),
           Map.entry("POLLS", 100),
           Map.entry("FILLS", 300),
-          Map.entry("LAYERS", 400),
-          Map.entry("SPOOLS", 3_000));
+          Map.entry("LAYERS", 400));
 
   /** Begins the name of a campaign under one {@link LastingFault}. */
   private static final String LASTING = "LASTING_";
@@ -152,8 +150,6 @@ class SchedulerPlantedBugsTest {
             new FillSimulation(seed).run();
           } else if (campaign.equals("LAYERS")) {
             new FaultCampaign().withPending().runWithLayers(seed);
-          } else if (campaign.equals("SPOOLS")) {
-            new SpoolSimulation(seed).run();
           } else if (campaign.equals(CUTS)) {
             new FaultCampaign().withPending().runWithCrashesAfterCuts(seed, 5);
           } else if (campaign.startsWith(LASTING)) {

@@ -91,7 +91,7 @@ class SlowLoansTest {
   /** Each hot object has its own host, and all hosts' chains lead to the same cold objects. */
   @Test
   void chainsThroughSeveralHotObjectsDoNotSpoilEachOthersCohorts() {
-    assertThat(meanWaitOfCrossings(Settings.DEFAULT.with("commitByMajority", true)))
+    assertThat(meanWaitOfCrossings(Settings.DEFAULT))
         .as("the mean of the longest waits")
         .isLessThan(60 * SECOND);
   }

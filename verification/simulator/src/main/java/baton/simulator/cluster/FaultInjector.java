@@ -107,10 +107,6 @@ final class FaultInjector {
 
   private void takeLogDown(long micros) {
     IntStream.range(0, Streams.COUNT).forEach(stream -> cluster.log.takeDown(stream, micros));
-    cluster
-        .log
-        .spools()
-        .ifPresent(spools -> SimulatedSpools.NODES.forEach(node -> spools.restart(node, micros)));
   }
 
   private void fillDisk(SimulatedMachine machine, long micros) {

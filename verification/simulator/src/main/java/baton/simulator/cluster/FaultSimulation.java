@@ -108,9 +108,6 @@ public final class FaultSimulation {
     cluster.workersPerMachine = cluster.zoneCount == 1 ? 1 + (int) (seed / 12 % 2) : 1;
     slowness = new BackgroundSlowness(cluster, extras);
     oracle = new LogOracle(eventLoop, cluster.log, workload);
-    if (seed % 17 % 2 == 1) { // Not drawn. The other seeds have a Kafka without spools.
-      var _ = cluster.log.addSpools();
-    }
     cluster.receiver = oracle.receiver();
     oracle.quarantineObserver =
         next -> cluster.poisonRequests.requireOnlyPoisonRequestsIn(next.requests());
@@ -242,7 +239,6 @@ public final class FaultSimulation {
     clients.sendOver(micros);
     beneath.accept(micros);
     layers.ifPresent(trials -> trials.sufferFor(micros));
-    cluster.log.spools().ifPresent(spools -> spools.sufferFor(micros));
     FaultSchedule schedule = new FaultSchedule(cluster, injector, faults, micros);
     schedule.start();
     schedule.crashAfterEach(aimedPaths);
@@ -402,7 +398,6 @@ public final class FaultSimulation {
   private static Settings drawSettings(SplittableRandom random, int workerCount) {
     Settings settings =
         Settings.DEFAULT
-            .with("commitByMajority", true)
             .with("expectedWorkers", random.nextBoolean() ? workerCount : 1)
             .with("maxBatchSize", 2 << random.nextInt(7))
             .with("maxQueueMillis", 50 << random.nextInt(7));

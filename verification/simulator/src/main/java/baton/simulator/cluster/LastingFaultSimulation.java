@@ -89,7 +89,6 @@ public final class LastingFaultSimulation {
                 : List.of(Trigger.values()));
     Settings settings =
         Settings.DEFAULT
-            .with("commitByMajority", true)
             .with("expectedWorkers", count)
             .with("silenceMillis", eventLoop.chance(0.2) ? 3_000 : 800);
     cluster = new SimulatedCluster(eventLoop, settings, new SimulatedReleases(workload.releases()));

@@ -77,7 +77,6 @@ final class LogOracle {
   private final Set<Integer> releasesRun = new HashSet<>();
   private final SimulatedWorkload.Reference reference;
   private final SimulatedReceiver receiver;
-  private final SpoolJudge spoolJudge = new SpoolJudge(this::committed);
   private final TreeMap<Long, Map<ByteBuffer, ByteBuffer>> firstStates = new TreeMap<>();
   private long auditedGeneration = -1;
   private long generation = -1;
@@ -102,7 +101,6 @@ final class LogOracle {
     workload.calls().forEach(call -> callIndexes.put(call.requestId(), callIndexes.size()));
     reference = workload.newReference();
     receiver = new SimulatedReceiver(eventLoop, workload, reference);
-    log.observeSpools(spoolJudge);
     log.observeControl(
         (bytes, offset) -> landed(ControlRecord.from(new Log.Entry(offset, bytes)), offset));
   }
@@ -238,7 +236,7 @@ final class LogOracle {
       case ControlRecord.LeaderAppend append
           when append.generation() == generation && append.previous() == lastCommitted -> {
         lastCommitted = offset;
-        append.entries().forEach(spoolJudge::inControlStream);
+        append.entries().forEach(this::committed);
       }
       case ControlRecord.LeaderAppend append ->
           eventLoop.count(

@@ -48,7 +48,6 @@ public final class OutageSimulation {
     eventLoop = new EventLoop(seed, trace);
     Settings settings =
         Settings.DEFAULT
-            .with("commitByMajority", true)
             .with("expectedWorkers", workerCount)
             .with("maxInlineBytes", 0); // As under load, when batches are too large for a manifest.
     cluster = new SimulatedCluster(eventLoop, settings, new SimulatedReleases(workload.releases()));

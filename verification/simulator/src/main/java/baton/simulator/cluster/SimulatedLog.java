@@ -8,7 +8,6 @@ import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.LostRecords;
-import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.Streams;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,11 +36,6 @@ final class SimulatedLog {
   private final long[] epochs = new long[Streams.COUNT];
   private ObjLongConsumer<byte[]> controlObserver = (_, _) -> {};
   private long appendCount;
-
-  /** Null unless the log has any. */
-  private SimulatedSpools spools;
-
-  private SimulatedSpools.Observer spoolObserver = (_, _, _) -> {};
 
   /** Null unless the cluster has one. */
   private SimulatedBucket bucket;
@@ -96,20 +90,6 @@ final class SimulatedLog {
 
   void observeControl(ObjLongConsumer<byte[]> observer) {
     controlObserver = observer;
-  }
-
-  /** Call it before {@link #addSpools}. */
-  void observeSpools(SimulatedSpools.Observer observer) {
-    spoolObserver = observer;
-  }
-
-  SimulatedSpools addSpools() {
-    spools = new SimulatedSpools(eventLoop, spoolObserver);
-    return spools;
-  }
-
-  Optional<SimulatedSpools> spools() {
-    return Optional.ofNullable(spools);
   }
 
   /** Only the processes that start from now on have it. */
@@ -222,17 +202,12 @@ final class SimulatedLog {
    * One client's view. {@code timedOut} is told of each call that would have taken long to fail.
    */
   Log connect(BooleanSupplier isCutOff, Runnable timedOut) {
-    return connect(isCutOff, _ -> isCutOff.getAsBoolean(), timedOut);
-  }
-
-  /** Likewise, for a client that may be cut off from the streams alone, or from some spools. */
-  Log connect(BooleanSupplier isCutOff, IntPredicate isCutFromSpool, Runnable timedOut) {
-    return new Connection(isCutOff, isCutFromSpool, Optional.empty(), timedOut);
+    return connect(isCutOff, Optional.empty(), timedOut);
   }
 
   /** Likewise, for a client that may have been given the bucket. */
   Log connect(BooleanSupplier isCutOff, Optional<Bucket> itsBucket, Runnable timedOut) {
-    return new Connection(isCutOff, _ -> isCutOff.getAsBoolean(), itsBucket, timedOut);
+    return new Connection(isCutOff, itsBucket, timedOut);
   }
 
   /** The streams as they are, for a judge. It never fails, costs nothing and draws no number. */
@@ -285,7 +260,6 @@ final class SimulatedLog {
 
   private final class Connection implements Log {
     private final BooleanSupplier isCutOff;
-    private final IntPredicate isCutFromSpool;
     private final Optional<Bucket> itsBucket;
     private final Runnable timedOut;
     private final long[] confirmedEnds = new long[Streams.COUNT];
@@ -293,14 +267,9 @@ final class SimulatedLog {
     private final LostRecords.Sample[] expected = new LostRecords.Sample[Streams.COUNT];
     private Consumer<LostRecords> lossListener = _ -> {};
 
-    Connection(
-        BooleanSupplier isCutOff,
-        IntPredicate isCutFromSpool,
-        Optional<Bucket> itsBucket,
-        Runnable timedOut) {
+    Connection(BooleanSupplier isCutOff, Optional<Bucket> itsBucket, Runnable timedOut) {
       this.itsBucket = itsBucket;
       this.isCutOff = isCutOff;
-      this.isCutFromSpool = isCutFromSpool;
       this.timedOut = timedOut;
     }
 
@@ -459,20 +428,6 @@ final class SimulatedLog {
     @Override
     public Optional<Bucket> bucket() {
       return itsBucket;
-    }
-
-    @Override
-    public List<Integer> prepareSpools() {
-      return spools == null ? List.of() : SimulatedSpools.NODES;
-    }
-
-    @Override
-    public Spool spool(int node) {
-      return spools.connect(
-          node,
-          each -> isCutFromSpool.test(each) || eventLoop.chance(flakiness),
-          () -> eventLoop.chance(flakiness / 20),
-          timedOut);
     }
 
     private byte[] fetch(int stream, long offset) {

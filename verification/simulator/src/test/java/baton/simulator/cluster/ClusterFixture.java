@@ -27,9 +27,7 @@ abstract class ClusterFixture {
   final List<Program> programs = new ArrayList<>(workload.releases());
   final SimulatedCluster cluster =
       new SimulatedCluster(
-          eventLoop,
-          Settings.DEFAULT.with("commitByMajority", true),
-          new SimulatedReleases(programs, this::compareVersions));
+          eventLoop, Settings.DEFAULT, new SimulatedReleases(programs, this::compareVersions));
   final LogOracle oracle = new LogOracle(eventLoop, cluster.log, workload);
   final SimulatedClients clients = new SimulatedClients(cluster, oracle, workload.calls());
   final List<LifecycleEvent> notices = new ArrayList<>();

@@ -40,7 +40,6 @@ public final class ManifestWriter {
 
   private final SchedulerContext context;
   private final InputAppends overflow;
-  private final CopyRelief copyRelief;
   private final ControlLogWriter controlLog;
   private final StreamOffsets streamOffsets;
   private final Consumer<Manifest> committed;
@@ -86,7 +85,6 @@ public final class ManifestWriter {
     this.streamOffsets = streamOffsets;
     this.committed = committed;
     overflow = new InputAppends(context, 1, OVERFLOWS_IN_FLIGHT);
-    copyRelief = new CopyRelief(context, overflow, streamOffsets);
     unsnapshotted = new ArrayList<>(logState.batches());
     timeline = logState.timeline();
     Snapshot snapshot = context.snapshot();
@@ -181,10 +179,8 @@ public final class ManifestWriter {
     context.jobs().after(UNAWAITED_NANOS, () -> queue.nextManifest().ifPresent(this::recordInTime));
   }
 
-  /** With spools it rather waits for a later manifest, since an append waits for every replica. */
   private boolean wouldOverflow(byte[] input) {
-    return inlineBytes + input.length > context.settings().batches().maxManifestInputBytes()
-        && !controlLog.isSpooling();
+    return inlineBytes + input.length > context.settings().batches().maxManifestInputBytes();
   }
 
   public void tick() {
@@ -258,9 +254,7 @@ public final class ManifestWriter {
         sinceMillis = Math.min(sinceMillis, reportedMillis.remove(listed.firstPosition()));
       }
     }
-    copyRelief.consider(
-        manifest,
-        controlLog.recordManifest(entries, input, sinceMillis, () -> finish(manifest, startNanos)));
+    controlLog.recordManifest(entries, input, sinceMillis, () -> finish(manifest, startNanos));
   }
 
   private static boolean hasBlob(List<Payload> parts) {

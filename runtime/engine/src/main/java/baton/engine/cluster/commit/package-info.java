@@ -12,10 +12,6 @@
  * eighth of the smallest heap ({@code TailBudget}). At half of that a snapshot is due, and at all
  * of it no batch gets positions.
  *
- * <p>While spools commit the manifests, nearly every batch goes inside, and what overflows one
- * waits for the next. If their copies fall behind, {@code CopyRelief} appends the input after the
- * commit.
- *
  * <p>To <em>hedge</em> an append is to send the same bytes to a second stream when the first is
  * slow, and to use whichever finishes first.
  */

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 
 /**
  * All that had been acknowledged when a read began, of which the control stream may lack the last
- * manifests (rule 9). The read writes nothing, so it disturbs no leader.
+ * manifests of a leader of 0.4.0. The read writes nothing, so it disturbs no leader.
  *
  * @param copied the control stream's own state
  * @param whole that with the manifests that only spools hold. The last of those may never be

@@ -54,11 +54,6 @@ public record Manifest(
           LoggedBatch.UNKNOWN_RUNNER);
     }
 
-    public Listed withParts(List<Payload> moved) {
-      return new Listed(
-          firstPosition, endPosition, timeMillis, idRules, moved, digest, memoryBytes, runner);
-    }
-
     public Listed withRunner(int number) {
       return new Listed(
           firstPosition, endPosition, timeMillis, idRules, parts, digest, memoryBytes, number);
@@ -82,10 +77,6 @@ public record Manifest(
         only.endPosition(),
         only.digest(),
         batch.movedTo(only.endPosition(), batch.timeMillis(), batch.idRules()));
-  }
-
-  public Manifest withBatches(List<Listed> same) {
-    return new Manifest(List.copyOf(same), settledPosition, settledDigest, next);
   }
 
   public Batch batchOf(Listed listed) {

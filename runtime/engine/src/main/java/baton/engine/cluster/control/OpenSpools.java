@@ -10,7 +10,7 @@ import java.util.Map;
 
 /**
  * The spools that may hold committed manifests which the control stream lacks. While there are any,
- * each of the leader's records ends with this entry, so no trim can hide it.
+ * each record of a leader of 0.4.0 ends with this entry, so no trim can hide it.
  *
  * @param series a random number that marks the manifests of the leader who opened them
  * @param copiedCount how many of those are in the control stream, with this record's
@@ -32,8 +32,8 @@ public record OpenSpools(@Tag(1) long series, @Tag(2) long copiedCount, @Tag(3) 
   }
 
   /**
-   * Rule 7. The unbroken run of this series that follows what is copied. A leader sends a manifest
-   * only once the last is committed, so all but the last of them are.
+   * The unbroken run of this series that follows what is copied. A leader sends a manifest only
+   * once the last is committed, so all but the last of them are.
    */
   List<SpooledManifest> runAmong(List<SpooledManifest> found) {
     Map<Long, SpooledManifest> byNumber = new HashMap<>();
@@ -47,14 +47,9 @@ public record OpenSpools(@Tag(1) long series, @Tag(2) long copiedCount, @Tag(3) 
 
   /** Whether it is of these spools, and not yet copied. */
   boolean lacks(SpooledManifest manifest) {
-    return isOfTheSeries(manifest) && !manifest.isEnd() && manifest.number() >= copiedCount;
-  }
-
-  boolean isEndedBy(SpooledManifest record) {
-    return isOfTheSeries(record) && record.isEnd();
-  }
-
-  private boolean isOfTheSeries(SpooledManifest manifest) {
-    return !isEmpty() && manifest.series() == series;
+    return !isEmpty()
+        && manifest.series() == series
+        && !manifest.entries().isEmpty()
+        && manifest.number() >= copiedCount;
   }
 }

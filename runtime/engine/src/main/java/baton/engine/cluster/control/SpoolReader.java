@@ -8,7 +8,6 @@ import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.SpoolNote;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Reads one listed spool. While its epoch lasts, each read goes on from where the last one ended or
@@ -19,7 +18,7 @@ final class SpoolReader {
   private final OpenSpools listed;
   private final Opened opened;
   private final List<SpooledManifest> records = new ArrayList<>();
-  private Optional<SpoolNote> note = Optional.empty();
+  private final List<SpoolNote> notes = new ArrayList<>();
   private long epoch;
   private long nextOffset;
   private boolean hasSealed;
@@ -52,16 +51,21 @@ final class SpoolReader {
     }
   }
 
-  /** Rule 5: after the seal, this spool commits nothing more for the last leader. */
+  /** After the seal, this spool commits nothing more for the last leader. */
   Reading sealAndRead() {
     try (Spool spool = log.spool(opened.node())) {
       followEpochOf(spool);
+      if (epoch != opened.epoch()
+          && readOn(spool) instanceof Reading first
+          && first.hasGoneBack()) {
+        return first; // Its node has restarted, which fenced the leader. Seals would hide the loss.
+      }
       if (!hasSealed && !spool.isFenced()) {
         var _ = spool.append(SpooledManifest.seal());
         hasSealed = true;
       }
       Reading reading = readOn(spool);
-      if (!hasSealed && reading.currentNote().isEmpty()) {
+      if (!hasSealed && reading.currentNotes().findAny().isEmpty()) {
         throw new LogUnavailable(
             "log node %d is fenced, and has yet to seal its spool".formatted(opened.node()));
       }
@@ -69,29 +73,30 @@ final class SpoolReader {
     }
   }
 
-  /** A node that has restarted may hold the manifests at other offsets (rule 10). */
+  /** A node that has restarted may hold the manifests at other offsets. */
   private void followEpochOf(Spool spool) {
     if (spool.epoch() != epoch) {
       epoch = spool.epoch();
       nextOffset = 0;
       hasSealed = false;
       records.clear();
-      note = Optional.empty();
+      notes.clear();
     }
   }
 
   private Reading readOn(Spool spool) {
-    spool.visitFrom(
-        nextOffset,
-        entry -> {
-          SpooledManifest found = SpooledManifest.from(entry.bytes());
-          if (listed.lacks(found) || listed.isEndedBy(found)) {
-            records.add(found);
-          }
-          nextOffset = entry.offset() + 1;
-          countRecord();
-        },
-        latest -> note = Optional.of(latest));
-    return new Reading(opened, epoch, note, List.copyOf(records));
+    nextOffset =
+        spool.visitFrom(
+            nextOffset,
+            entry -> {
+              SpooledManifest found = SpooledManifest.from(entry.bytes());
+              if (listed.lacks(found)) {
+                records.add(found);
+              }
+              nextOffset = entry.offset() + 1;
+              countRecord();
+            },
+            notes::add);
+    return new Reading(opened, epoch, nextOffset, List.copyOf(notes), List.copyOf(records));
   }
 }

@@ -1,11 +1,15 @@
 package baton.engine.cluster.control;
 
+import static java.util.Comparator.naturalOrder;
+
 import baton.engine.cluster.control.OpenSpools.Opened;
 import baton.engine.cluster.port.SpoolNote;
+import baton.engine.cluster.port.SpoolNote.Extent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What has been read of the spools that the control stream lists, and whether that must include
@@ -15,29 +19,49 @@ final class SpoolReadings {
   /**
    * What a spool has shown in one epoch, without what the control stream has.
    *
-   * @param note the last that its node has written
+   * @param notes all that its own node has written
    */
   record Reading(
-      Opened opened, long epoch, Optional<SpoolNote> note, List<SpooledManifest> records) {
+      Opened opened,
+      long epoch,
+      long endOffset,
+      List<SpoolNote> notes,
+      List<SpooledManifest> records) {
     /**
      * Whether its node has run ever since it was listed. One that has not may be on an old disk.
      */
     boolean isUnbroken() {
       return epoch == opened.epoch()
-          || currentNote().filter(each -> each.hasRunSince(opened.epoch())).isPresent();
+          || currentNotes().anyMatch(each -> each.hasRunSince(opened.epoch()));
     }
 
     /** A note of an earlier epoch may be one of an earlier run. */
-    Optional<SpoolNote> currentNote() {
-      return note.filter(each -> each.epoch() == epoch);
+    Stream<SpoolNote> currentNotes() {
+      return notes.stream().filter(each -> each.epoch() == epoch);
     }
 
-    private Optional<SpoolNote> noteOfALoss() {
-      return note.filter(each -> each.loss().affects(opened.epoch()));
+    /**
+     * Whether it ends before what the leader had sent it, of which one append may not have arrived.
+     * That is the only sign of a loss on a log node of 0.4.0.
+     */
+    boolean hasGoneBack() {
+      return endOffset < opened.firstOffset() - 1;
+    }
+
+    private Extent lost() {
+      return hasGoneBack()
+          ? Extent.ANY_RECORD
+          : laterNotes().map(SpoolNote::lost).max(naturalOrder()).orElse(Extent.NONE);
+    }
+
+    private Stream<SpoolNote> laterNotes() {
+      return notes.stream().filter(each -> each.isOfARunAfter(opened.epoch()));
     }
   }
 
   private record Pair(Opened one, Opened other) {}
+
+  private static final int QUORUM = 2;
 
   private final OpenSpools listed;
   private final Map<Integer, Reading> byNode = new HashMap<>();
@@ -50,9 +74,12 @@ final class SpoolReadings {
     byNode.put(reading.opened().node(), reading);
   }
 
-  /** Rule 6. Any two spools may have committed a manifest. */
+  /**
+   * Any two spools may have committed a manifest. So of each pair it takes one whose node has not
+   * restarted, or else both, unless both may have lost it.
+   */
   boolean areEnough() {
-    return pairs().stream().allMatch(this::showsItsCommits) || reachTheEndOfTheTail();
+    return pairs().stream().allMatch(this::showsItsCommits);
   }
 
   /** What the operator must be told, if no further reading of these disks can be enough. */
@@ -76,7 +103,7 @@ final class SpoolReadings {
     return listed.all().stream()
             .filter(opened -> !isUnbroken(opened) || holds(opened, manifest))
             .count()
-        >= SpoolWriter.QUORUM;
+        >= QUORUM;
   }
 
   private boolean showsItsCommits(Pair pair) {
@@ -85,17 +112,16 @@ final class SpoolReadings {
         || (isRead(pair.one()) && isRead(pair.other()) && !mayHaveLostACommit(pair));
   }
 
+  /** Two bad last records are what a power loss leaves. */
   private boolean mayHaveLostACommit(Pair pair) {
-    Optional<SpoolNote> one = readingOf(pair.one()).flatMap(Reading::noteOfALoss);
-    Optional<SpoolNote> other = readingOf(pair.other()).flatMap(Reading::noteOfALoss);
-    return one.isPresent() && other.isPresent() && one.get().mayShareALossWith(other.get());
+    List<Extent> lost = List.of(lostBy(pair.one()), lostBy(pair.other()));
+    return !lost.contains(Extent.NONE)
+        && lost.contains(Extent.ANY_RECORD)
+        && byNode.values().stream().flatMap(Reading::laterNotes).noneMatch(SpoolNote::isTrusted);
   }
 
-  /** Rule 11. */
-  private boolean reachTheEndOfTheTail() {
-    long endNumber = listed.copiedCount() + after(listed).size();
-    return allRecords().stream()
-        .anyMatch(each -> listed.isEndedBy(each) && each.number() <= endNumber);
+  private Extent lostBy(Opened opened) {
+    return readingOf(opened).map(Reading::lost).orElse(Extent.NONE);
   }
 
   private List<Pair> pairs() {

@@ -1,6 +1,5 @@
 package baton.engine.cluster.control;
 
-import baton.engine.cluster.control.SpoolReadings.Reading;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.support.Jobs;
@@ -13,11 +12,9 @@ import java.util.OptionalLong;
 
 /**
  * What the winner of a claim does first, if the last leader has left spools open. It seals them,
- * and adopts the manifests that they hold and the control stream lacks. A leader that follows
- * itself has those in memory, which is quicker (journal page 514).
+ * and adopts the manifests that they hold and the control stream lacks.
  */
 public final class SpoolTakeover {
-  private static final int FAILURES_BEFORE_PREPARING = 20;
   private static final long REREAD_MILLIS = 200;
 
   private final WorkerClock clock;
@@ -29,7 +26,7 @@ public final class SpoolTakeover {
   private final SpoolReadings readings;
   private final Periodic rereads;
 
-  /** Their spools may yet get a note, a peer's records or the last leader's tail. */
+  /** Their spools may yet get a note, or restart on another disk. */
   private final List<SpoolReader> idleReaders = new ArrayList<>();
 
   private OptionalLong lossFoundAt = OptionalLong.empty();
@@ -50,19 +47,11 @@ public final class SpoolTakeover {
     rereads = new Periodic(clock);
   }
 
-  /**
-   * Calls back, at once if it can, when the state has every manifest that will ever count.
-   *
-   * @param own what this worker has left as a leader
-   */
-  public void start(SpoolTail own, Runnable done) {
+  /** Calls back, at once if it can, when the state has every manifest that will ever count. */
+  public void start(Runnable done) {
     this.done = done;
     if (readings.areEnough()) {
       adopt(List.of());
-      return;
-    } else if (own.covers(inherited)) {
-      telemetry.count("own_spools_adopted", 1);
-      adopt(inherited.runAmong(own.manifests()));
       return;
     }
     inherited.all().forEach(opened -> read(new SpoolReader(log, inherited, opened)));
@@ -106,7 +95,7 @@ public final class SpoolTakeover {
 
   private void read(SpoolReader reader) {
     jobs.insist(
-        failures -> sealAndRead(reader, failures),
+        _ -> reader.sealAndRead(),
         reader::progress,
         reading -> {
           readings.add(reading);
@@ -117,14 +106,6 @@ public final class SpoolTakeover {
             readings.describeLoss().ifPresent(this::reportLoss);
           }
         });
-  }
-
-  /** Runs in a job. */
-  private Reading sealAndRead(SpoolReader reader, int failures) {
-    if (failures > 0 && failures % FAILURES_BEFORE_PREPARING == 0) {
-      var _ = log.prepareSpools(); // Spools that an operator has deleted count as empty disks.
-    }
-    return reader.sealAndRead();
   }
 
   private void reportLoss(String description) {

@@ -24,11 +24,6 @@ public record SpooledManifest(
     return new SpooledManifest(0, -1, List.of()).toBytes();
   }
 
-  /** Whether it only says that its leader has sent the spools no manifest from this number on. */
-  boolean isEnd() {
-    return number >= 0 && entries.isEmpty();
-  }
-
   /** A checksum, and then the record in the form of {@link ProtoCodec}. */
   public byte[] toBytes() {
     byte[] bytes = CODEC.encodeAfter(Integer.BYTES, this);

@@ -13,32 +13,17 @@
  * reads it. The others read an <em>outline</em> ({@code ControlReader}), from the last records and
  * the {@code Landmarks} that those name.
  *
- * <p>An append to the control stream waits for every replica that is in sync. So a manifest first
- * goes to the <em>spools</em>, of which each of three log nodes has one, and is copied to the
- * control stream behind the reply. All other entries go there alone. With no spool open, the
- * protocol is the one above. It outlasts one old, empty or damaged disk at a time, by these rules
- * (journal page 489):
+ * <p>A leader of 0.4.0 commits each manifest at two of three <em>spools</em>, which are streams
+ * with one copy each, and copies it to the control stream later. No later release opens any, but it
+ * may have to follow such a leader (journal pages 489 and 680):
  *
  * <ol>
- *   <li>A spool counts only once the control stream lists it, with its epoch ({@code OpenSpools}).
- *   <li>Manifests commit in order, at two spools or in the control stream ({@code SpoolWriter}).
- *   <li>A spool is used over one connection, and an answer counts only at the very next offset.
- *   <li>A spool stays listed until all that it was sent is in the control stream.
- *   <li>The winner of a claim seals a spool before it reads it ({@code SpoolTakeover}), unless it
- *       wrote that spool itself ({@code SpoolTail}). A node that Kafka has fenced seals its own.
- *   <li>Of each pair of listed spools it needs one whose node has not restarted, or else both
- *       ({@code SpoolReadings}). If both say that they may have lost records, it waits for an
- *       operator (journal page 600).
- *   <li>It adopts the unbroken run of the last leader's manifests that follows the control
- *       stream's, and copies those before its roster.
- *   <li>A trim drops only what has been copied, and goes over the connection that gave the offset.
- *   <li>Whoever needs all that was acknowledged reads the spools by rule 6, and then the control
+ *   <li>The control stream lists every spool that may have an uncopied commit ({@code OpenSpools}).
+ *   <li>The winner of a claim seals and reads those. It adopts the unbroken run of manifests that
+ *       follows the control stream's, and copies it before its roster ({@code SpoolTakeover}).
+ *   <li>A reader that cannot show that it has every commit waits ({@code SpoolReadings}).
+ *   <li>Whoever needs all that was acknowledged reads the spools likewise, and then the control
  *       stream ({@code AcknowledgedState}).
- *   <li>A log node that starts adds its peers' records to its spool before it serves, so it can be
- *       followed by the next (journal page 513). A reader looks for those at any offset. Each peer
- *       seals its spool first, so no manifest commits that the copy has missed.
- *   <li>A leader that steps down appends all that it has not seen copied to the spools, with a mark
- *       of its end. A reader that reaches that mark needs no other spool ({@code SpoolHandover}).
  * </ol>
  */
 package baton.engine.cluster.control;

@@ -9,7 +9,6 @@ import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
-import baton.engine.cluster.control.SpoolTail;
 import baton.engine.cluster.control.SpoolTakeover;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterMember;
@@ -101,7 +100,6 @@ public final class LeaderElect {
       PeerSender peerSender,
       LocalSnapshotStore localStore,
       WonClaim wonClaim,
-      SpoolTail ownTail,
       Map<String, SwitchApproval> approvalsByHash,
       Consumer<InitialState> founded) {
     this.self = self;
@@ -124,7 +122,7 @@ public final class LeaderElect {
     version = logState.version();
     providers = logState.roster().map(Roster::providers).orElse(List.of());
     spoolTakeover = new SpoolTakeover(clock, telemetry, newJobs.get(), log, logState);
-    spoolTakeover.start(ownTail, () -> begin(wonClaim, approvalsByHash));
+    spoolTakeover.start(() -> begin(wonClaim, approvalsByHash));
   }
 
   /** The state now has all that the last leader acknowledged. */

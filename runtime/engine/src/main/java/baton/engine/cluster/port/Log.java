@@ -119,14 +119,6 @@ public interface Log {
   /** Allows the records before that offset to be dropped, oldest first. */
   void trim(int stream, long beforeOffset);
 
-  /**
-   * Makes the log's {@link Spool}s unless they are there, and returns the log nodes that have one.
-   * Empty if this log can have none, or not yet.
-   */
-  default List<Integer> prepareSpools() {
-    return List.of();
-  }
-
   /** Does not block. Where bases lie, if the operator has given this process such a place. */
   default Optional<Bucket> bucket() {
     return Optional.empty();

@@ -5,20 +5,13 @@ import java.util.function.Consumer;
 /**
  * One connection to a <em>spool</em>, which is a stream with a single copy, on one log node. It
  * connects at its first call, and never again. So all its calls reach the same run of that node's
- * process, and once one has failed all later ones do. After a restart, a spool also has what the
- * others had, at any offset.
+ * process, and once one has failed all later ones do. After a restart, its records may be at other
+ * offsets.
  *
  * <p>Jobs call it, one at a time. Every method but {@link #close} blocks, and throws {@link
  * LogUnavailable} once its node has been silent for about two seconds.
  */
 public interface Spool extends AutoCloseable {
-  /**
-   * Spools commit a record only within this long after it was sent. A log node that restarts waits
-   * as long before it copies its peers' spools, so it finds all that it has helped to commit. Only
-   * peers of 0.4.0 need that, since later ones seal their spools before they are copied.
-   */
-  long COMMIT_MILLIS = 500;
-
   /**
    * If two connections give the same number, the spool has kept all that it acknowledged between
    * them. A restart of its node changes it, and so does Kafka's fencing, which a {@link SpoolNote}
@@ -39,8 +32,9 @@ public interface Spool extends AutoCloseable {
    * Visits every record from that offset, or from the first untrimmed one if that is later.
    *
    * @param notes gets those that the spool's own node has written
+   * @return the offset at which the spool ends
    */
-  void visitFrom(long offset, Consumer<Log.Entry> records, Consumer<SpoolNote> notes);
+  long visitFrom(long offset, Consumer<Log.Entry> records, Consumer<SpoolNote> notes);
 
   /** Allows the records before that offset to be dropped. */
   void trim(long beforeOffset);

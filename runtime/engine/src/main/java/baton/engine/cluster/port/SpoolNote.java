@@ -1,18 +1,19 @@
 package baton.engine.cluster.port;
 
-import java.util.Set;
-
 /**
- * What a log node says of its own {@link Spool}, in a record of that spool. It writes one whenever
- * the epoch changes within a run of its process, and whenever it learns of a loss or makes up for
- * one. So a note also seals the spool against every connection of an earlier epoch.
+ * What a log node says of its own {@link Spool}, in a record of that spool. It writes one when a
+ * start finds that the spool may have lost records, and whenever the epoch changes within a run of
+ * its process. So a note also seals the spool against every connection of an earlier epoch. No note
+ * takes back another.
  *
  * <p>Epochs begin at a random number and may wrap around, so only their differences are compared.
  *
  * @param epoch the spool's when this was written
  * @param runEpoch the first that this run of the node's process has seen
+ * @param lost what the spool may lack of all that it had acknowledged before that run
+ * @param isTrusted whether the operator has said at this start that the log may go on
  */
-public record SpoolNote(int node, long epoch, long runEpoch, Loss loss) {
+public record SpoolNote(int node, long epoch, long runEpoch, Extent lost, boolean isTrusted) {
   /** In the order of gravity. */
   public enum Extent {
     NONE,
@@ -22,37 +23,17 @@ public record SpoolNote(int node, long epoch, long runEpoch, Loss loss) {
     ANY_RECORD
   }
 
-  /**
-   * What the spool may lack of all that it has acknowledged.
-   *
-   * @param lastEpoch it has kept every record of a later one
-   * @param copiedPeers it has got back whatever it had committed together with each of these
-   */
-  public record Loss(Extent extent, long lastEpoch, Set<Integer> copiedPeers) {
-    public static final Loss NONE = new Loss(Extent.NONE, 0, Set.of());
-
-    public Loss {
-      copiedPeers = Set.copyOf(copiedPeers);
-    }
-
-    public boolean affects(long epoch) {
-      return extent != Extent.NONE && lastEpoch - epoch >= 0;
-    }
-
-    public boolean affectsCommitsWith(int peer) {
-      return extent != Extent.NONE && !copiedPeers.contains(peer);
-    }
-  }
-
   /** Whether the node's process has run since that epoch, and so has kept all its records. */
   public boolean hasRunSince(long earlierEpoch) {
-    return earlierEpoch - runEpoch >= 0 && epoch - earlierEpoch >= 0;
+    return isAtMost(runEpoch, earlierEpoch) && isAtMost(earlierEpoch, epoch);
   }
 
-  /** Whether a record that these two spools have committed may now be on neither. */
-  public boolean mayShareALossWith(SpoolNote other) {
-    return loss.affectsCommitsWith(other.node)
-        && other.loss.affectsCommitsWith(node)
-        && (loss.extent == Extent.ANY_RECORD || other.loss.extent == Extent.ANY_RECORD);
+  /** Whether this run began after that epoch, or has a topic that was made anew. */
+  public boolean isOfARunAfter(long earlierEpoch) {
+    return !isAtMost(runEpoch, earlierEpoch);
+  }
+
+  private static boolean isAtMost(long one, long other) {
+    return other - one >= 0 && other - one <= Integer.MAX_VALUE;
   }
 }

@@ -23,14 +23,10 @@ final class BatchAppender {
    */
   private static final int INLINE_FACTOR_FOR_A_TICK = 5;
 
-  /** An append here waits for the slowest log node, which a spooled manifest does not. */
-  private static final int INLINE_FACTOR_WITH_SPOOLS = 8;
-
   private final InputAppends appends;
-  private final int usualInlineBytes;
+  private final int maxInlineBytes;
   private final Consumer<SchedulerControl.Closed> leader;
 
-  private int maxInlineBytes;
   private long largeInlineBytes;
   private long inlineBytes;
   private long appendedBytes;
@@ -38,14 +34,8 @@ final class BatchAppender {
   BatchAppender(SchedulerContext context, Consumer<SchedulerControl.Closed> leader) {
     this.leader = leader;
     appends = new InputAppends(context, context.channel().self(), 1);
-    usualInlineBytes = context.settings().batches().maxInlineBytes();
-    spooling(false);
-  }
-
-  void spooling(boolean isOn) {
     maxInlineBytes =
-        Math.min(
-            usualInlineBytes * (isOn ? INLINE_FACTOR_WITH_SPOOLS : 1), Log.MAX_RECORD_BYTES / 4);
+        Math.min(context.settings().batches().maxInlineBytes(), Log.MAX_RECORD_BYTES / 4);
   }
 
   void add(BatchReport report) {

@@ -167,10 +167,6 @@ final class MemberActors implements HostDriver.Results {
     appender.tick();
   }
 
-  void spooling(boolean isOn) {
-    appender.spooling(isOn);
-  }
-
   void addCountersTo(Map<String, Long> totals) {
     shard.counters().addTo(totals);
     openTimes.addTo(totals);

@@ -128,7 +128,6 @@ public final class Ordering {
 
   private boolean needsCut;
   private boolean isDraining;
-  private boolean isSpoolingAnnounced;
   private boolean needsLargerWorker;
 
   Ordering(
@@ -477,10 +476,6 @@ public final class Ordering {
 
   void tick() {
     manifests.tick();
-    if (sequencer != null && controlLog.isSpooling() != isSpoolingAnnounced) {
-      isSpoolingAnnounced = !isSpoolingAnnounced;
-      packets.sendToAll(new SchedulerControl.Spooling(isSpoolingAnnounced));
-    }
   }
 
   void fullOfChanges(int worker, boolean isFull) {

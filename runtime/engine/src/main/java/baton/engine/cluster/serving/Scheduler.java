@@ -496,7 +496,7 @@ public final class Scheduler {
       case SchedulerControl.ResumeReplay() -> replay.resumeAfterCut();
       case SchedulerControl.CutReplay() -> cut(overlay.cut());
       case SchedulerControl.Closed closed -> ordering.closed(from, closed);
-      case SchedulerControl.Spooling(boolean isOn) -> actors.spooling(isOn);
+      case SchedulerControl.Spooling _ -> {}
       case SchedulerControl.Backlog() ->
           backlogPrice.heardOfBacklog(context.clock().monotonicNanos());
       case SchedulerControl.CutWanted(long number) -> ordering.cutWanted(number);

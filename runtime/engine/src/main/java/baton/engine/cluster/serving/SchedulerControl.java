@@ -127,7 +127,7 @@ public sealed interface SchedulerControl {
     }
   }
 
-  /** From the leader: spools have begun to commit its manifests, or have ceased to. */
+  /** Only a leader of 0.4.0 sends it, and it is ignored. */
   @Tag(value = 10, since = ClusterVersion.V0_4_0)
   record Spooling(@Tag(1) boolean isOn) implements SchedulerControl {}
 

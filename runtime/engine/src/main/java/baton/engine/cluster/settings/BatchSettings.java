@@ -1,6 +1,5 @@
 package baton.engine.cluster.settings;
 
-import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Log;
 import baton.engine.settings.Agreed;
 import baton.engine.settings.RangeCheck;
@@ -19,9 +18,6 @@ import baton.steps.Range;
  *     this much at once.
  * @param hedgeMillis a batch that the log has not taken after this long, and far longer than usual,
  *     is sent twice.
- * @param commitByMajority commits manifests through spools, so that one slow or dead log node
- *     delays no reply. It is off since two bad log disks can then lose commits in silence, so turn
- *     it on only to test spools; see journal pages 489 and 601.
  */
 public record BatchSettings(
     @Range(min = 1) int maxUnsnapshotted,
@@ -29,11 +25,6 @@ public record BatchSettings(
     @Range(min = 0, max = Log.MAX_RECORD_BYTES / 2) int maxManifestInputBytes,
     @Range(min = 0) int minPipelinedBytes,
     @Range(min = 1) int hedgeMillis,
-    @Help(
-            "Whether a reply waits only for the two quickest of three log nodes. Leave it off, "
-                + "since two bad log disks can then lose acknowledged requests.")
-        @Agreed
-        boolean commitByMajority,
     @Help(
             "A request whose ID is a UUIDv7 expires when its date is at least this old. Zero "
                 + "keeps every reply for good, though what has already expired stays so.")
@@ -52,7 +43,6 @@ public record BatchSettings(
           /* maxManifestInputBytes= */ 400 << 10,
           /* minPipelinedBytes= */ 256 << 10,
           /* hedgeMillis= */ 75,
-          /* commitByMajority= */ false,
           /* keepRepliesSeconds= */ 0,
           /* datedIdsOnly= */ false);
 
@@ -64,13 +54,7 @@ public record BatchSettings(
         maxManifestInputBytes,
         minPipelinedBytes,
         hedgeMillis,
-        commitByMajority,
         keepRepliesSeconds,
         datedIdsOnly);
-  }
-
-  /** Whether a leader opens spools at that cluster version. */
-  public boolean usesSpoolsAt(int version) {
-    return commitByMajority && version >= ClusterVersion.V0_4_0;
   }
 }

@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /**
- * A log node's request for the untrimmed record batches of a peer's spool, from that offset on. An
- * answer of under {@link #PAGE_BYTES} reaches the spool's end.
+ * The request of a log node of 0.4.0 for the untrimmed record batches of a peer's spool, from that
+ * offset on. An answer of under {@link #PAGE_BYTES} reaches the spool's end.
  */
 public record SpoolRequest(String topic, long offset) implements PeerRequest {
   public static final int PAGE_BYTES = 1 << 20;
