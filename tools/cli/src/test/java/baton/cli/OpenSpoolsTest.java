@@ -3,6 +3,7 @@ package baton.cli;
 import static baton.cli.DevProcess.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.lognode.LogNodeMain;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -94,7 +95,8 @@ class OpenSpoolsTest {
         assertThat(workersOutput()).contains(WAITING).doesNotContain("entered generation");
 
         cluster.kill("log-0");
-        assertThat(Commands.run("trust-disk", "--dir", nodes.resolve("log-0")).status()).isZero();
+        String disk = nodes.resolve("log-0").toString();
+        assertThat(LogNodeMain.commandLine().execute("trust-disk", "--dir", disk)).isZero();
         assertThat(Commands.run("cluster", "start", "log-0", "--dir", nodes).status()).isZero();
 
         Await.until(() -> workersOutput().contains("entered generation"));

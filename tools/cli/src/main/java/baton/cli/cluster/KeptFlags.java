@@ -137,7 +137,9 @@ final class KeptFlags {
     return parts.length == 1
         ? isSingle(key)
         : REPEATED.contains(parts[0])
-            && (!parts[0].equals(SET) || SettingsTable.all(Settings.DEFAULT).containsKey(parts[1]));
+            && (!parts[0].equals(SET)
+                || Settings.RETIRED.contains(parts[1])
+                || SettingsTable.all(Settings.DEFAULT).containsKey(parts[1]));
   }
 
   static boolean isFile(String key) {

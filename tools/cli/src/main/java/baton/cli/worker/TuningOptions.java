@@ -22,7 +22,7 @@ final class TuningOptions {
 
   Settings applyTo(Settings settings, int expectedWorkers, long heapBytes) {
     Map<String, String> values = new LinkedHashMap<>(this.values);
-    values.remove("commitByMajority"); // A setting of 0.4.0, which must not stop an upgrade.
+    values.keySet().removeAll(Settings.RETIRED);
     try {
       Settings changed =
           SettingsTable.with(settings.with("expectedWorkers", expectedWorkers), values, heapBytes);

@@ -7,6 +7,7 @@ import baton.engine.settings.SettingsTable;
 import baton.engine.settings.Tuning;
 import baton.steps.Limits;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * All of a worker's settings, grouped by subject. Their names are unique across the groups. A
@@ -24,6 +25,9 @@ public record Settings(
     ProcessSettings process) {
   /** How often the process calls {@code Worker.tick}. */
   public static final int TICK_MILLIS = 25;
+
+  /** Settings of earlier releases. They are ignored, so that none stops an upgrade. */
+  public static final Set<String> RETIRED = Set.of("commitByMajority");
 
   public static final Settings DEFAULT =
       new Settings(
