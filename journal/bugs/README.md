@@ -19,6 +19,9 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A default method called `count` linked to a stand-in's inner method](replay-inner-names-of-stand-ins.md)
 - [The only way past a replay that differed gave up acknowledged requests](replay-only-way-out-lost-requests.md)
 - [Waiting runs went on in the unit from before a migration](releases-1-old-units.md)
+- [Old units in an ended run's result, and in code that 0.4.0 had kept](deploy-old-values-that-nobody-judged.md)
+- [A move handed an answer to a wait for another type](deploy-answer-of-another-type.md)
+- [A constructor changed a new field through a callback](deploy-new-field-changed-by-a-callback.md)
 - [A moved run went back to its old code](releases-2-move-was-never-stored.md)
 - [The migration of a merged branch never ran](releases-3-number-used-twice.md)
 - [A migration made two objects of one, and passed over constants](releases-9-one-object-became-two.md)

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /**
  * An entity with one method, {@link #run}, that may wait. Each stretch between two waits is one
@@ -68,6 +69,14 @@ public abstract class Run<R> extends Entity implements Sender {
   /** What {@link #run} has returned, unless that was null. */
   public final Optional<R> result() {
     return plain.result();
+  }
+
+  /**
+   * For a {@link Migration} of this class: replaces the result, if the run has one, as by the same
+   * amount in a new unit. Anywhere else it aborts the request.
+   */
+  protected final void migrateResult(UnaryOperator<R> conversion) {
+    throw new Unsupported(RunStatus.PROBLEM_WITH_RESULT);
   }
 
   /** Ends the transaction, even if the time is zero. */

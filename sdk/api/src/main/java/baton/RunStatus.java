@@ -18,6 +18,8 @@ public record RunStatus(State state, String at, Instant deadline, Object result)
 
   public static final String PROBLEM_WITH_START = " has already started";
   public static final String PROBLEM_WITH_DELETE = " has not ended";
+  public static final String PROBLEM_WITH_RESULT =
+      "migrateResult() outside a migration of its own run's fields";
   public static final String PROBLEM_WITH_WAIT =
       "a wait outside the run() of its own run, which only start() may call";
   public static final String PROBLEM_WITH_CONDITION =

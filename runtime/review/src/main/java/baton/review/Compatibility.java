@@ -32,6 +32,7 @@ import baton.review.upgrade.StoredCode;
 import baton.review.upgrade.StoredPaths;
 import baton.review.upgrade.StoredSchema;
 import baton.review.upgrade.Upgrade;
+import baton.review.upgrade.UsedResults;
 import baton.review.upgrade.Version;
 import baton.steps.calls.OldEffectNames;
 import baton.steps.program.DeployHistory;
@@ -296,6 +297,7 @@ public final class Compatibility {
         Literals.fromBytes(program.resource(Literals.RESOURCE)),
         FieldUses.fromBytes(program.resource(FieldUses.RESOURCE)),
         StoredSchema.fromBytes(program.resource(StoredSchema.RESOURCE)),
-        DeclaredMigration.fromBytes(program.resource(DeclaredMigration.RESOURCE)));
+        DeclaredMigration.fromBytes(program.resource(DeclaredMigration.RESOURCE)),
+        UsedResults.fromBytes(program.resource(UsedResults.RESOURCE)));
   }
 }

@@ -54,6 +54,7 @@ import baton.compiler.meter.Meters;
 import baton.compiler.runs.FindLiterals;
 import baton.compiler.runs.LowerRuns;
 import baton.compiler.runs.NoteChanges;
+import baton.compiler.runs.RunResults;
 import baton.compiler.split.SplitMethod;
 import baton.compiler.split.SplitProgram;
 import baton.compiler.split.Splitter;
@@ -79,6 +80,7 @@ import baton.review.upgrade.FieldUses;
 import baton.review.upgrade.IndexUse;
 import baton.review.upgrade.Literals;
 import baton.review.upgrade.StoredCode;
+import baton.review.upgrade.UsedResults;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -220,6 +222,7 @@ public final class Compiler {
 
   private Result runStages() {
     List<DeclaredMigration> migrations = FindMigrations.of(application);
+    UsedResults usedResults = new RunResults(application).used();
     LowerRuns.Lowered runs = LowerRuns.run(application, diagnostics);
 
     Literals literals = FindLiterals.of(application);
@@ -270,6 +273,7 @@ public final class Compiler {
     resources.put(StoredCode.RESOURCE, storedCode.toBytes());
     resources.put(IndexUse.RESOURCE, IndexUse.toBytes(indexUses));
     resources.put(DeclaredMigration.RESOURCE, DeclaredMigration.toBytes(migrations));
+    resources.put(UsedResults.RESOURCE, usedResults.toBytes());
     resources.put(Literals.RESOURCE, literals.toBytes());
     resources.put(FieldUses.RESOURCE, fieldUses.toBytes());
     resources.put(CollectionComparators.RESOURCE, comparators.toBytes());

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The stored waits and pending effects that hold values from before a deploy's {@link
+ * The stored waits, results and pending effects that hold values from before a deploy's {@link
  * MeaningChange}s. It does not matter whether their code was edited, or what that may reach.
  */
 public final class HeldValues {
@@ -31,6 +31,7 @@ public final class HeldValues {
       Set.of(boolean.class, Boolean.class, Void.class);
 
   private final Version present;
+  private final Version next;
   private final ClassMapping mapping;
   private final StoredTypes stored;
   private final SubtypeIndex storedClasses;
@@ -39,6 +40,7 @@ public final class HeldValues {
 
   public HeldValues(Version present, Version next, BitSet storedKinds, AcceptedLosses consent) {
     this.present = present;
+    this.next = next;
     mapping = new ClassMapping(present.codecs(), next.codecs());
     stored = new StoredTypes(present.codecs(), storedKinds);
     storedClasses = new SubtypeIndex(stored.classesOfValues());
@@ -59,6 +61,49 @@ public final class HeldValues {
       }
     }
     return refusals;
+  }
+
+  /** The same for each class of runs, by its simple name, of which none may have a result. */
+  public SortedMap<String, String> refusalsOfResults() {
+    SortedMap<String, String> refusals = new TreeMap<>();
+    for (Class<?> type : unwaived.isEmpty() ? Set.<Class<?>>of() : stored.classes()) {
+      if (HiddenRun.isRun(type)
+          && mapping.successor(type) instanceof Class<?> successor
+          && next.usedResults().runs().contains(successor.getName())
+          && isValue(resultOf(type), new HashSet<>())
+          && !migratesItsResult(type, successor)) {
+        refusals.put(type.getSimpleName(), refusalOfResult(type));
+      }
+    }
+    return refusals;
+  }
+
+  /** A text without a digit, such as "paid", has none. */
+  static boolean mayHaveAUnit(Object result) {
+    return !(result instanceof String text) || text.chars().anyMatch(Character::isDigit);
+  }
+
+  private static DeclaredType resultOf(Class<?> run) {
+    return DeclaredType.of(StoredClasses.fieldsOf(run).get(HiddenRun.RESULT_FIELD), run);
+  }
+
+  private boolean migratesItsResult(Class<?> run, Class<?> successor) {
+    return next.migrations().stream()
+        .anyMatch(
+            each ->
+                each.className().equals(successor.getName())
+                    && each.number() > StoredClasses.versionOf(run)
+                    && each.fields().contains(HiddenRun.RESULT_FIELD));
+  }
+
+  private String refusalOfResult(Class<?> run) {
+    return """
+        has ended %s Or convert its result, by completing this in %s, or the same in Kotlin:
+          @Migration(%d)
+          private void migrateTo%3$d() {
+            migrateResult(result -> TODO);
+          }"""
+        .formatted(reason(), run.getSimpleName(), StoredClasses.versionOf(run) + 1);
   }
 
   private static boolean goesOnWaiting(Class<?> type) {
@@ -144,7 +189,7 @@ public final class HeldValues {
   }
 
   private String reason() {
-    return "with values from before the migration of %s, which may give them another meaning, such as another unit. If the values that waits and pending effects hold all keep their meaning, deploy with %s."
+    return "with values from before the migration of %s, which may give them another meaning, such as another unit. If the values that waits, results and pending effects hold all keep their meaning, deploy with %s."
         .formatted(MeaningChange.namesOf(unwaived), MeaningChange.flagsFor(unwaived));
   }
 }

@@ -29,6 +29,7 @@ import java.util.TreeSet;
  * @param formerSenders the entity classes that stop being senders, and so must have no effect
  *     pending
  * @param heldValues the refusals of {@link HeldValues}, by the kinds that no entity may hold
+ * @param heldResults its refusals by the classes of runs of which none may have a result
  * @param migratedCopies the next version's classes that must pass {@link MigratedCopies}
  */
 public record SearchPlan(
@@ -37,6 +38,7 @@ public record SearchPlan(
     Set<String> escapedOrders,
     Set<String> formerSenders,
     SortedMap<Integer, String> heldValues,
+    SortedMap<String, String> heldResults,
     Set<String> migratedCopies) {
   /** A deploy adds this to the jar that it logs. */
   public static final String RESOURCE = "META-INF/baton/search-plan";
@@ -48,6 +50,7 @@ public record SearchPlan(
   private static final int FORMER_SENDER = Integer.MAX_VALUE - 1;
   private static final int HELD_VALUES = Integer.MAX_VALUE - 2;
   private static final int MIGRATED_COPIES = Integer.MAX_VALUE - 3;
+  private static final int HELD_RESULTS = Integer.MAX_VALUE - 4;
 
   public SearchPlan(
       SortedMap<Integer, String> droppedKinds,
@@ -59,19 +62,21 @@ public record SearchPlan(
         escapedOrders,
         Set.of(),
         Collections.emptySortedMap(),
+        Collections.emptySortedMap(),
         Set.of());
   }
 
   SearchPlan with(SortedMap<Integer, String> kinds, List<Ref> callbacks) {
     return new SearchPlan(
-        kinds, callbacks, escapedOrders, formerSenders, heldValues, migratedCopies);
+        kinds, callbacks, escapedOrders, formerSenders, heldValues, heldResults, migratedCopies);
   }
 
   public boolean isEmpty() {
     return droppedKinds.isEmpty()
         && changedCallbacks.isEmpty()
         && formerSenders.isEmpty()
-        && heldValues.isEmpty();
+        && heldValues.isEmpty()
+        && heldResults.isEmpty();
   }
 
   /** Null stands for a jar that no deploy has added to. */
@@ -85,18 +90,26 @@ public record SearchPlan(
     Set<String> escapedOrders = CodeGraph.readNames(in);
     Set<String> formerSenders = new TreeSet<>();
     SortedMap<Integer, String> heldValues = new TreeMap<>();
+    SortedMap<String, String> heldResults = new TreeMap<>();
     Set<String> migratedCopies = new TreeSet<>();
     while (in.hasMore()) {
       int kind = in.readBelow(Integer.MAX_VALUE);
       switch (kind) {
         case FORMER_SENDER -> formerSenders.add(in.readString());
         case HELD_VALUES -> heldValues.put(in.readBelow(Integer.MAX_VALUE), in.readString());
+        case HELD_RESULTS -> heldResults.put(in.readString(), in.readString());
         case MIGRATED_COPIES -> migratedCopies.add(in.readString());
         default -> kinds.put(kind, in.readString());
       }
     }
     return new SearchPlan(
-        kinds, changedCallbacks, escapedOrders, formerSenders, heldValues, migratedCopies);
+        kinds,
+        changedCallbacks,
+        escapedOrders,
+        formerSenders,
+        heldValues,
+        heldResults,
+        migratedCopies);
   }
 
   public byte[] toBytes() {
@@ -107,6 +120,8 @@ public record SearchPlan(
     formerSenders.forEach(name -> out.writeUnsigned(FORMER_SENDER).writeString(name));
     heldValues.forEach(
         (kind, why) -> out.writeUnsigned(HELD_VALUES).writeUnsigned(kind).writeString(why));
+    heldResults.forEach(
+        (run, why) -> out.writeUnsigned(HELD_RESULTS).writeString(run).writeString(why));
     migratedCopies.forEach(name -> out.writeUnsigned(MIGRATED_COPIES).writeString(name));
     return out.toByteArray();
   }

@@ -2,6 +2,8 @@ package baton.review.upgrade;
 
 import baton.Abort;
 import baton.abi.codec.TypeDictionary;
+import baton.abi.run.CompiledProgram;
+import baton.abi.run.Sandbox;
 import baton.steps.PendingSummary;
 import baton.steps.program.Program;
 import java.util.ArrayList;
@@ -30,6 +32,19 @@ public final class StateTrial implements Program.StateCheck {
       checks.add(
           (typeName, key, state) ->
               plan.obstacleIn(typeName + "/" + key, reader.kindsIn(typeName, key, state)));
+    }
+    if (!plan.heldResults().isEmpty()) {
+      Sandbox sandbox = ((CompiledProgram) next).newSandbox();
+      checks.add(
+          (typeName, key, state) ->
+              Optional.ofNullable(plan.heldResults().get(typeName))
+                  .filter(
+                      _ ->
+                          sandbox
+                              .resultOf(typeName, key, state)
+                              .filter(HeldValues::mayHaveAUnit)
+                              .isPresent())
+                  .map(refusal -> "%s/%s %s".formatted(typeName, key, refusal)));
     }
     if (!plan.changedCallbacks().isEmpty()) {
       // It begins with new fields that could fill the heap, and migrations that could fail, as the

@@ -290,12 +290,14 @@ public final class Upgrade {
                 revived)
             .flatMap(List::stream)
             .toList();
+    HeldValues held = new HeldValues(old, nextVersion, storedKinds, consent);
     return new SearchPlan(
         names,
         searched,
         orders,
         formerSenders(),
-        new HeldValues(old, nextVersion, storedKinds, consent).refusalsByKind(),
+        held.refusalsByKind(),
+        held.refusalsOfResults(),
         MigratedCopies.classesAmong(migrations.values(), old.codecs(), consent));
   }
 
@@ -694,7 +696,7 @@ public final class Upgrade {
   private void checkType(DeclaredType was, DeclaredType now, String holder) {
     if (mapping.fits(was, now)) {
       checkContents(was, now, holder);
-    } else if (holder.endsWith(HiddenMembers.RUN_FIELD_PREFIX + "Result")) {
+    } else if (holder.endsWith(HiddenRun.RESULT_FIELD)) {
       obstacles.add(
           "The result of %s was %s and is now %s, but ended runs keep theirs. Keep it, or add a new class."
               .formatted(holder.substring(0, holder.lastIndexOf('.')), was, now));

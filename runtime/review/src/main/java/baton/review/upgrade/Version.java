@@ -22,4 +22,5 @@ public record Version(
     Literals literals,
     FieldUses fieldUses,
     StoredSchema schema,
-    List<DeclaredMigration> migrations) {}
+    List<DeclaredMigration> migrations,
+    UsedResults usedResults) {}

@@ -1,6 +1,8 @@
 package baton.abi.run;
 
+import baton.Entity;
 import baton.abi.JdkNames;
+import baton.abi.codec.OldObject;
 import baton.abi.values.Context;
 
 /** What compiled code calls, so that a migration of fields sees and changes only what it may. */
@@ -19,6 +21,12 @@ public final class Migrations {
           "a use of a %s that is not migrated yet. Do that work in the migration of an object that holds both, or in a later deploy"
               .formatted(JdkNames.nameForPeople(object.getClass())));
     }
+  }
+
+  /** Whether the migration of an entity's own fields is running, which can reach no other. */
+  public static boolean isMigratingAnEntity() {
+    OldObject migrating = Execution.current().migrating;
+    return migrating != null && migrating.object() instanceof Entity;
   }
 
   /** For what uses a run's hidden fields, which are empty during such a migration. */

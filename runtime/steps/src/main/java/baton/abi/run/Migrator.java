@@ -168,7 +168,7 @@ final class Migrator {
 
   /** A run's result is an ordinary value, which {@code result()} just reads. */
   private static boolean isHidden(String field) {
-    return HiddenMembers.isField(field) && !field.equals(HiddenMembers.RUN_FIELD_PREFIX + "Result");
+    return HiddenMembers.isField(field) && !field.equals(HiddenRun.RESULT_FIELD);
   }
 
   /** Whatever a constructor does to others, as to register its object, it has done long ago. */

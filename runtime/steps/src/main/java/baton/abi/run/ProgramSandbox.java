@@ -7,6 +7,7 @@ import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.KindCensus;
 import baton.abi.values.Context;
 import baton.steps.Limits;
+import baton.steps.calls.HiddenRun;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -60,6 +61,16 @@ final class ProgramSandbox implements Sandbox {
   @Override
   public long sizeOf(String typeName, String key, byte[] state) {
     return decode(typeName, key, state, null, entity -> ((CompiledEntity) entity).batonSizeBound);
+  }
+
+  @Override
+  public Optional<Object> resultOf(String typeName, String key, byte[] state) {
+    return decode(
+        typeName,
+        key,
+        state,
+        null,
+        entity -> HiddenRun.of(entity).map(run -> run.status().result()));
   }
 
   private <T> T decode(

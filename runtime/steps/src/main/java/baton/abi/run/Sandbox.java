@@ -34,6 +34,9 @@ public interface Sandbox {
   /** Decodes an entity, and gives the size that counts against its limit. */
   long sizeOf(String typeName, String key, byte[] state);
 
+  /** Decodes an entity, and gives its result if it is a run that has one. */
+  Optional<Object> resultOf(String typeName, String key, byte[] state);
+
   /**
    * Runs the test within the limits of one request. The result is empty if it throws, or uses an
    * entity or the request.

@@ -25,6 +25,8 @@ public final class HiddenRun {
 
   public static final String WAIT_CLASS = "baton.library.StoredWait";
 
+  public static final String RESULT_FIELD = HiddenMembers.RUN_FIELD_PREFIX + "Result";
+
   private final Entity run;
   private final Object wait;
 

@@ -11,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 
 /**
@@ -31,7 +32,7 @@ public final class OptIns {
   public static final String ANSWER = CompiledAnswers.CLASS_NAME.replace('.', '/');
   public static final String WAIT = HiddenRun.WAIT_CLASS.replace('.', '/');
 
-  private static final String OBJECT = "Ljava/lang/Object;";
+  public static final String OBJECT = "Ljava/lang/Object;";
 
   private final Application application;
   private final Hierarchy hierarchy;
@@ -73,6 +74,22 @@ public final class OptIns {
     return argumentOf(RUN, run, List.of());
   }
 
+  /**
+   * The generic signature of what a type, given by its own, passes to a supertype that takes one
+   * argument. It is Object's if that is unknown.
+   */
+  public String argumentOf(String supertype, String signature) {
+    return Signature.parseFrom(signature) instanceof Signature.ClassTypeSig type
+            && Type.getType(type.classDesc().descriptorString()).getInternalName()
+                instanceof String name
+            && hierarchy.isSubtype(name, supertype)
+        ? argumentOf(
+            supertype,
+            hierarchy.find(name),
+            type.typeArgs().stream().map(each -> substitute(each, List.of(), List.of())).toList())
+        : OBJECT;
+  }
+
   /** What the type, with those arguments of its own, gives to a supertype that takes one. */
   private String argumentOf(String supertype, ClassNode type, List<String> arguments) {
     if (type.name.equals(supertype)) {
@@ -103,7 +120,10 @@ public final class OptIns {
 
   private static String substitute(
       Signature.TypeArg argument, List<String> variables, List<String> values) {
-    String text = ((Signature.TypeArg.Bounded) argument).boundType().signatureString();
+    String text =
+        argument instanceof Signature.TypeArg.Bounded bounded
+            ? bounded.boundType().signatureString()
+            : OBJECT;
     // A variable is T, its name and a semicolon, wherever a type may begin.
     return Pattern.compile("(?<=^|[<;\\[+-])T([^;<]+);")
         .matcher(text)

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Takes the place of {@link baton.Run}: an entity with a timer, whose {@code run()} returns at each
@@ -103,6 +104,14 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
 
   public final Optional<R> result() {
     return Optional.ofNullable($runResult);
+  }
+
+  protected final void migrateResult(UnaryOperator<R> conversion) {
+    if (!Migrations.isMigratingAnEntity()) {
+      throw Refusals.unsupported(RunStatus.PROBLEM_WITH_RESULT);
+    } else if ($runResult != null) {
+      $runResult = conversion.apply($runResult);
+    }
   }
 
   // The compiler replaces every call of these four that it does not refuse.

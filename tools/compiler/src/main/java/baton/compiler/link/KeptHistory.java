@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -20,42 +21,75 @@ import java.util.stream.IntStream;
  * @param meaningChanges those for which no deploy had the author's word. With each is the highest
  *     number of a move that each class of runs had had before it, by the class's simple name.
  * @param places for each name that a parameter of a called method has had, the first place of that
+ * @param presumed the changes that may have come while no history was handed on. Code that a run
+ *     could reach was judged then, so they count only once the deletion of a move revives more.
  */
 record KeptHistory(
     Map<MeaningChange, SortedMap<String, Integer>> meaningChanges,
-    SortedMap<String, Integer> places) {
+    SortedMap<String, Integer> places,
+    Map<MeaningChange, SortedMap<String, Integer>> presumed) {
   static String resourceOf(String version) {
     return RunVersions.resourceOf(version) + ".history";
   }
 
-  /** The bytes are null for the running version, and for one that 0.4.0 has kept. */
+  /**
+   * @param handedOn null for the running version, and for one that 0.4.0 has kept
+   * @param presumption is asked unless those bytes say what is presumed
+   */
   static KeptHistory after(
       byte[] handedOn,
+      Supplier<List<MeaningChange>> presumption,
       List<MeaningChange> added,
       SortedMap<String, Integer> moveNumbers,
       AcceptedLosses consent) {
-    KeptHistory history = new KeptHistory(new LinkedHashMap<>(), new TreeMap<>());
-    if (handedOn != null) {
-      ByteReader in = new ByteReader(handedOn);
-      for (int left = in.readCount(); left > 0; left--) {
-        history.meaningChanges.put(MeaningChange.read(in), readNumbers(in));
-      }
+    KeptHistory history =
+        new KeptHistory(new LinkedHashMap<>(), new TreeMap<>(), new LinkedHashMap<>());
+    ByteReader in = new ByteReader(handedOn == null ? new byte[0] : handedOn);
+    if (in.hasMore()) {
+      readChanges(in, history.meaningChanges);
       history.places.putAll(readNumbers(in));
+    }
+    if (in.hasMore()) {
+      readChanges(in, history.presumed);
+    } else {
+      presumption.get().forEach(each -> history.presumed.put(each, moveNumbers));
     }
     added.forEach(each -> history.meaningChanges.put(each, moveNumbers));
     history.meaningChanges.keySet().removeIf(each -> each.isWaivedBy(consent));
+    history.presumed.keySet().removeIf(each -> each.isWaivedBy(consent));
     return history;
   }
 
+  /** The same, in which what is presumed counts like any other change. */
+  KeptHistory withPresumed() {
+    Map<MeaningChange, SortedMap<String, Integer>> all = new LinkedHashMap<>(meaningChanges);
+    presumed.forEach(all::putIfAbsent);
+    return new KeptHistory(all, places, Map.of());
+  }
+
   byte[] toBytes() {
-    ByteWriter out = new ByteWriter().writeUnsigned(meaningChanges.size());
-    meaningChanges.forEach(
+    ByteWriter out = new ByteWriter();
+    writeChanges(out, meaningChanges);
+    writeNumbers(out, places);
+    writeChanges(out, presumed);
+    return out.toByteArray();
+  }
+
+  private static void writeChanges(
+      ByteWriter out, Map<MeaningChange, SortedMap<String, Integer>> changes) {
+    out.writeUnsigned(changes.size());
+    changes.forEach(
         (change, moveNumbers) -> {
           change.write(out);
           writeNumbers(out, moveNumbers);
         });
-    writeNumbers(out, places);
-    return out.toByteArray();
+  }
+
+  private static void readChanges(
+      ByteReader in, Map<MeaningChange, SortedMap<String, Integer>> changes) {
+    for (int left = in.readCount(); left > 0; left--) {
+      changes.put(MeaningChange.read(in), readNumbers(in));
+    }
   }
 
   private static void writeNumbers(ByteWriter out, SortedMap<String, Integer> numbers) {

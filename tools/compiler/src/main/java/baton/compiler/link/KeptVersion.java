@@ -5,12 +5,14 @@ import baton.compiler.application.Application;
 import baton.compiler.application.CarriedInput;
 import baton.compiler.application.ClassPath;
 import baton.compiler.application.Method;
+import baton.compiler.application.MigrationMarks;
 import baton.compiler.application.OptIns;
 import baton.compiler.code.NamedLambda;
 import baton.compiler.code.Names;
 import baton.compiler.runs.KeptRun;
 import baton.compiler.runs.Mentions;
 import baton.compiler.runs.WaitingCode;
+import baton.review.upgrade.MeaningChange;
 import baton.review.upgrade.RunLinker;
 import baton.steps.calls.RunVersions;
 import baton.steps.calls.WaitName;
@@ -87,6 +89,25 @@ record KeptVersion(
         history.notePlaces(was, now);
       }
     }
+  }
+
+  /**
+   * The migrations that the present jar may have had since that version. One of a class that the
+   * version does not carry may be older, but nothing shows that.
+   */
+  static List<MeaningChange> presumedChangesSince(
+      String version, JarLoader present, ClassPath presentInput) {
+    Application before = withOwn(classFilesOf(version, present, presentInput), presentInput);
+    Application now = new Application(presentInput, Map.of());
+    List<MeaningChange> changes = new ArrayList<>();
+    for (String name : new TreeSet<>(presentInput.own())) {
+      int number = MigrationMarks.versionOf(now.find(name));
+      boolean isCarried = before.classPath().own().contains(name);
+      if (number > (isCarried ? MigrationMarks.versionOf(before.find(name)) : 1)) {
+        changes.add(new MeaningChange(Names.simple(name), number, true, Set.of()));
+      }
+    }
+    return changes;
   }
 
   /** A version that the present jar has not kept is one of its own. */

@@ -1,5 +1,6 @@
 package baton.compiler.link;
 
+import baton.abi.CompiledWait;
 import baton.abi.codec.TypeDictionary;
 import baton.abi.jar.JarLoader;
 import baton.abi.jar.ProgramIndex;
@@ -25,6 +26,7 @@ import baton.steps.calls.RunVersions;
 import baton.steps.calls.WaitName;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -35,6 +37,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.ClassNode;
 
 /** Links the kept versions of {@code run()} into a jar, or says why they do not fit it. */
@@ -110,6 +114,7 @@ public final class Linker implements RunLinker {
                         storedClasses,
                         KeptHistory.after(
                             present.entry(KeptHistory.resourceOf(version)),
+                            () -> KeptVersion.presumedChangesSince(version, present, presentInput),
                             changes,
                             moveNumbers,
                             consent),
@@ -124,9 +129,9 @@ public final class Linker implements RunLinker {
       return new Linked(null, mistyped);
     }
     TypeDictionary deployed = TypeDictionary.fromBytes(present.entry(TypeDictionary.RESOURCE));
-    Trial trial = trial(next, versions);
+    Trial trial = trial(present, next, versions);
     if (!trial.hasPassed()) {
-      return new Linked(null, obstacles(trial, next, versions, unlinked, deployed));
+      return new Linked(null, obstacles(trial, present, next, versions, unlinked, deployed));
     } else if (!compiles) {
       return new Linked(nextJar, List.of());
     }
@@ -195,7 +200,7 @@ public final class Linker implements RunLinker {
                     "The jar lacks the class files that it was compiled from."));
   }
 
-  private static Trial trial(ClassPath next, List<KeptVersion> versions) {
+  private static Trial trial(JarLoader present, ClassPath next, List<KeptVersion> versions) {
     Trial trial = new Trial(new TreeSet<>(), new TreeSet<>(), new HashSet<>(), new HashMap<>());
     Application unlinked = new Application(next, Map.of());
     versions.stream()
@@ -227,13 +232,36 @@ public final class Linker implements RunLinker {
               linked);
       trial.problems.addAll(SignatureCheck.run(code, kept, linked));
       PassedValues passed = new PassedValues(code, linked);
-      passed.problemWith(kept.history().meaningChanges().keySet()).ifPresent(trial.problems::add);
-      waitsAmong(trial.variables.keySet()).stream()
-          .filter(wait -> wait.version().equals(kept.version()))
-          .forEach(wait -> passed.problemWithMove(wait, kept).ifPresent(trial.problems::add));
+      List<WaitName> reachable =
+          waitsAmong(trial.variables.keySet()).stream()
+              .filter(wait -> wait.version().equals(kept.version()))
+              .toList();
+      KeptHistory history =
+          reachable.stream().anyMatch(wait -> hasLostItsMove(wait, present, linked))
+              ? kept.history().withPresumed()
+              : kept.history();
+      passed.problemWith(history.meaningChanges().keySet()).ifPresent(trial.problems::add);
+      reachable.forEach(
+          wait -> passed.problemWithMove(wait, kept, history).ifPresent(trial.problems::add));
       code.classes().forEach(type -> trial.usedClasses.add(type.name));
     }
     return trial;
+  }
+
+  private static boolean hasLostItsMove(WaitName wait, JarLoader present, Application linked) {
+    String name = wait.className().replace('.', '/');
+    ClassNode before = new ClassNode();
+    if (present.entry(name + ".class") instanceof byte[] classFile) {
+      new ClassReader(classFile).accept(before, ClassReader.SKIP_CODE);
+    }
+    return isMoved(before) && !isMoved(linked.find(name));
+  }
+
+  private static boolean isMoved(ClassNode wait) {
+    return Stream.ofNullable(wait.visibleAnnotations)
+        .flatMap(List::stream)
+        .filter(mark -> mark.desc.equals(CompiledWait.class.descriptorString()))
+        .anyMatch(mark -> Collections.indexOfSubList(mark.values, List.of("isMoved", true)) >= 0);
   }
 
   private static boolean staysInItsClass(KeptVersion kept, Application next) {
@@ -263,6 +291,7 @@ public final class Linker implements RunLinker {
   /** Each wait is tried by itself, so that nobody is told to give up runs that could go on. */
   private static List<String> obstacles(
       Trial whole,
+      JarLoader present,
       ClassPath next,
       List<KeptVersion> versions,
       Application unlinked,
@@ -271,7 +300,7 @@ public final class Linker implements RunLinker {
     for (KeptVersion version : versions) {
       for (String stored : version.storedClasses()) {
         KeptVersion part = version.storing(List.of(stored));
-        Trial trial = trial(next, List.of(part));
+        Trial trial = trial(present, next, List.of(part));
         obstacles.addAll(trial.ofMigrations);
         if (!trial.problems.isEmpty()) {
           obstacles.add(refusal(part, trial, unlinked, deployed));

@@ -20,6 +20,7 @@ import baton.compiler.check.reach.CallTarget;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.OldNames;
 import baton.compiler.runs.RunMigration;
+import baton.compiler.runs.RunResults;
 import baton.compiler.runs.WaitingCode;
 import baton.review.upgrade.MeaningChange;
 import baton.steps.calls.WaitName;
@@ -42,11 +43,13 @@ final class PassedValues {
   private final WaitingCode code;
   private final Application linked;
   private final Hierarchy hierarchy;
+  private final RunResults results;
 
   PassedValues(WaitingCode code, Application linked) {
     this.code = code;
     this.linked = linked;
     hierarchy = linked.hierarchy();
+    results = new RunResults(linked);
   }
 
   /** A clause, unless the code exchanges no value or is older than none of those changes. */
@@ -66,7 +69,7 @@ final class PassedValues {
    * A move that is older than a change was not written to convert what kept code gives it. The wait
    * is one of the kept version's that a run can still reach.
    */
-  Optional<String> problemWithMove(WaitName wait, KeptVersion kept) {
+  Optional<String> problemWithMove(WaitName wait, KeptVersion kept, KeptHistory history) {
     List<RunMigration> moves =
         hierarchy.concreteSubtypes(kept.owner()).stream()
             .filter(type -> Application.simpleName(type).equals(wait.run()))
@@ -75,7 +78,7 @@ final class PassedValues {
             .filter(move -> move.number() > kept.mark().newestMigration())
             .toList();
     for (RunMigration move : moves) {
-      List<MeaningChange> later = kept.history().changesAfterMove(wait.run(), move.number());
+      List<MeaningChange> later = history.changesAfterMove(wait.run(), move.number());
       if (!later.isEmpty()
           && Stream.of(Type.getArgumentTypes(move.method().node().desc)).anyMatch(this::isValue)) {
         return Optional.of(
@@ -93,18 +96,14 @@ final class PassedValues {
         .formatted(problem, MeaningChange.flagsFor(changes));
   }
 
-  /** A run's result reaches whatever code asks for it. */
   private Optional<String> problemWithResult(Set<MeaningChange> changes) {
     ClassNode run = code.run().owner();
     if (Stream.of(code.run().node().instructions.toArray()).noneMatch(PassedValues::returnsAValue)
         || !hasAValueAsResult(run)) {
       return Optional.empty();
     }
-    return linked.classes().stream()
-        .filter(type -> isOfTheApplication(type.name))
-        .flatMap(type -> type.methods.stream().map(node -> new Method(type, node)))
-        .filter(method -> asksForResultOf(run, method))
-        .findFirst()
+    return results
+        .userOf(run)
         .map(
             asker ->
                 "its result may reach %s, and it is older than the migration of %s"
@@ -117,22 +116,6 @@ final class PassedValues {
         && instruction.getPrevious().getOpcode() != ACONST_NULL
         && !(Instructions.literalOf(instruction.getPrevious()).orElse(null) instanceof Number number
             && number.doubleValue() == 0);
-  }
-
-  private boolean asksForResultOf(ClassNode run, Method method) {
-    return Stream.of(method.node().instructions.toArray())
-        .map(CallTarget::of)
-        .filter(call -> call != null && isResult(call))
-        .anyMatch(
-            call ->
-                hierarchy.isSubtype(run.name, call.owner())
-                    || hierarchy.isSubtype(call.owner(), run.name));
-  }
-
-  private boolean isResult(CallTarget call) {
-    return call.name().equals("result")
-        && call.descriptor().startsWith("()")
-        && hierarchy.isSubtype(call.owner(), OptIns.RUN);
   }
 
   private boolean hasAValueAsResult(ClassNode run) {
@@ -152,7 +135,8 @@ final class PassedValues {
       partner = isNewer(field) && exchangesValues(access) ? field : null;
     } else if (CallTarget.of(instruction) instanceof CallTarget call
         && call.resolve(hierarchy) instanceof Method method) {
-      boolean getsAResult = isResult(call) && hasAValueAsResult(hierarchy.find(call.owner()));
+      boolean getsAResult =
+          results.isAskedForBy(call) && hasAValueAsResult(hierarchy.find(call.owner()));
       partner = getsAResult || (isNewer(method) && exchangesValues(method)) ? method : null;
     }
     return partner == null

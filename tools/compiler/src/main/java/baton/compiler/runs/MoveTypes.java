@@ -5,13 +5,13 @@ import static org.objectweb.asm.Opcodes.ASM9;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.KotlinSignatures;
 import baton.compiler.application.Method;
-import baton.compiler.code.Names;
+import baton.compiler.application.OptIns;
 import baton.compiler.runs.WaitingMethod.Variable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.signature.SignatureReader;
 import org.objectweb.asm.signature.SignatureVisitor;
@@ -27,8 +27,6 @@ final class MoveTypes {
   /** What is wrong, and how to mend it. */
   record Problem(String what, String fix) {}
 
-  private static final Pattern FIRST_ARGUMENT = Pattern.compile("[^<]*<\\+?L([^<;]+).*");
-
   private MoveTypes() {}
 
   static boolean isGeneric(Type type, Hierarchy hierarchy) {
@@ -42,9 +40,6 @@ final class MoveTypes {
   /** With the getter by which a migration's result sets that variable of the new wait. */
   static Optional<Problem> ofSetting(
       String name, Variable variable, WaitLayout next, Method getter, Hierarchy hierarchy) {
-    if (variable.isAnswer()) {
-      return ofAnswer(getter.node().signature, next, hierarchy);
-    }
     boolean mayBeNull =
         KotlinSignatures.resultOf(getter.owner(), getter.node().name, getter.node().desc)
             .filter(KotlinSignatures.Parameter::isNullable)
@@ -59,14 +54,21 @@ final class MoveTypes {
   }
 
   /** With the parameters by which a migration takes the variables of the old wait. */
-  static List<Problem> ofTaking(Method migration, WaitLayout old, Hierarchy hierarchy) {
+  static List<Problem> ofTaking(
+      Method migration, WaitLayout old, OptIns optIns, Hierarchy hierarchy) {
     List<String> signatures = parameterSignatures(migration.node().signature);
     List<Problem> problems = new ArrayList<>();
     for (int i = 0; i < signatures.size(); i++) {
       String name = migration.parameters().get(i).name;
       Variable variable = old.variablesByName().get(name);
       if (variable.isAnswer()) {
-        ofAnswer(signatures.get(i), old, hierarchy).ifPresent(problems::add);
+        String taken = optIns.argumentOf(OptIns.ANSWER, signatures.get(i));
+        // Kept code cannot be edited, so where it declares no type, the parameter's is believed.
+        if (!AnswerTypes.fits(old.answerType(), taken, hierarchy)
+            && (old.point().answerType() != null
+                || !AnswerTypes.fits(taken, old.answerType(), hierarchy))) {
+          problems.add(ofAnswer(taken, old));
+        }
       } else if (variable.node().signature == null
           && !signatures.get(i).matches("[^<]*(<\\*+>;)?")) {
         problems.add(
@@ -78,21 +80,38 @@ final class MoveTypes {
     return problems;
   }
 
-  private static Optional<Problem> ofAnswer(
-      String signature, WaitLayout wait, Hierarchy hierarchy) {
-    Matcher argument = FIRST_ARGUMENT.matcher(String.valueOf(signature));
-    return wait.resultClass() != null
-            && argument.matches()
-            && !hierarchy.isSubtype(argument.group(1), wait.resultClass())
-        ? Optional.of(
-            new Problem(
-                "has an answer of the type %s, but the code at the wait \"%s\" uses it as %s"
-                    .formatted(
-                        Names.simple(argument.group(1)),
-                        wait.point().name(),
-                        Names.simple(wait.resultClass())),
-                "An answer keeps its effect's type, so move the runs to a wait for that type."))
-        : Optional.empty();
+  /** With the answer that a migration's result has. A raw one counts as that of the old wait. */
+  static Optional<Problem> ofGivingAnswer(
+      RunMigration migration, WaitLayout old, WaitLayout next, OptIns optIns, Hierarchy hierarchy) {
+    for (Map.Entry<String, Variable> each : next.variablesByName().entrySet()) {
+      if (each.getValue().isAnswer()
+          && migration.getterOf(each.getKey(), each.getValue().node(), hierarchy)
+              instanceof Method getter) {
+        String result = Objects.requireNonNullElse(getter.node().signature, getter.node().desc);
+        String declared = optIns.argumentOf(OptIns.ANSWER, result.substring("()".length()));
+        String given = declared.equals(OptIns.OBJECT) ? old.answerType() : declared;
+        if (!next.takesAnswerOf(given, hierarchy)) {
+          return Optional.of(
+              next.hidesTypeArguments()
+                  ? new Problem(
+                      "hands an answer to the wait \"%s\", whose code does not show the type arguments that it expects"
+                          .formatted(next.point().name()),
+                      "Have that wait take its answer from a method whose result declares them.")
+                  : ofAnswer(given, next));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Problem ofAnswer(String type, WaitLayout wait) {
+    return new Problem(
+        "has an answer of the type %s, but the code at the wait \"%s\" uses it as %s"
+            .formatted(
+                RunMigration.nameOf(type),
+                wait.point().name(),
+                RunMigration.nameOf(wait.answerType())),
+        "An answer keeps its effect's type, so declare that, and move the runs to a wait for it.");
   }
 
   /** Empty if the method has no generic signature. */

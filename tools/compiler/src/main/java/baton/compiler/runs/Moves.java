@@ -19,6 +19,7 @@ import baton.compiler.application.KotlinSignatures;
 import baton.compiler.application.KotlinSignatures.Parameter;
 import baton.compiler.application.Locations;
 import baton.compiler.application.Method;
+import baton.compiler.application.OptIns;
 import baton.compiler.code.Code;
 import baton.compiler.code.Types;
 import baton.compiler.diagnostics.Diagnostic;
@@ -43,6 +44,7 @@ final class Moves {
   private static final int RESULT_SLOT = 2;
 
   private final Hierarchy hierarchy;
+  private final OptIns optIns;
   private final Locations locations;
   private final Diagnostics diagnostics;
   private final ClassNode owner;
@@ -55,6 +57,7 @@ final class Moves {
     this.owner = owner;
     this.diagnostics = diagnostics;
     hierarchy = application.hierarchy();
+    optIns = new OptIns(application);
     locations = new Locations(application);
     migrations = RunMigration.in(owner);
     waits.forEach(wait -> this.waits.put(wait.point().name(), wait));
@@ -98,7 +101,9 @@ final class Moves {
       next.variablesByName()
           .forEach(
               (name, variable) -> {
-                if (migration.getterOf(name, variable.node(), hierarchy) instanceof Method getter) {
+                if (!variable.isAnswer()
+                    && migration.getterOf(name, variable.node(), hierarchy)
+                        instanceof Method getter) {
                   MoveTypes.ofSetting(name, variable, next, getter, hierarchy)
                       .ifPresent(problem -> refuse(migration, problem));
                 }
@@ -146,7 +151,9 @@ final class Moves {
   void add(WaitLayout old, KeptRun kept, List<ClassNode> concrete) {
     List<RunMigration> candidates = candidatesFor(old.point().name(), kept);
     List<RunMigration> fitting =
-        candidates.stream().filter(each -> each.takes(old, waits.get(each.to()))).toList();
+        candidates.stream()
+            .filter(each -> each.takes(old, waits.get(each.to()), hierarchy))
+            .toList();
     if (fitting.size() != 1) {
       refuse(
           candidates.getFirst(),
@@ -161,7 +168,10 @@ final class Moves {
       return;
     }
     RunMigration first = fitting.getFirst();
-    MoveTypes.ofTaking(first.method(), old, hierarchy).forEach(problem -> refuse(first, problem));
+    MoveTypes.ofTaking(first.method(), old, optIns, hierarchy)
+        .forEach(problem -> refuse(first, problem));
+    MoveTypes.ofGivingAnswer(first, old, waits.get(first.to()), optIns, hierarchy)
+        .ifPresent(problem -> refuse(first, problem));
     for (RunMigration later : migrations) {
       if (later.number() > first.number()
           && List.of(first.from(), first.to()).contains(later.from())) {
@@ -222,7 +232,7 @@ final class Moves {
             (name, variable) -> {
               Method getter = migration.getterOf(name, variable.node(), hierarchy);
               code.op(DUP);
-              if (getter == null && next.takesAnswerOf(old)) {
+              if (getter == null && next.takesAnswerOf(old, hierarchy)) {
                 read(old, old.variables().getLast());
               } else {
                 get(migration, getter, RunMigration.declarationOf(Map.of(name, variable)));

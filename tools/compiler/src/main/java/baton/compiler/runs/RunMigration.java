@@ -74,7 +74,7 @@ public record RunMigration(Method method, int number, String from, String to) {
   }
 
   /** Whether it takes every variable of that wait, and nothing else. */
-  boolean takes(WaitLayout old, WaitLayout next) {
+  boolean takes(WaitLayout old, WaitLayout next, Hierarchy hierarchy) {
     Map<String, Variable> left = old.variablesByName();
     for (LocalVariableNode parameter : method.parameters()) {
       Variable variable = left.remove(parameter.name);
@@ -84,7 +84,8 @@ public record RunMigration(Method method, int number, String from, String to) {
       }
     }
     return method.parameters().size() == Type.getArgumentCount(method.node().desc)
-        && left.values().stream().allMatch(each -> each.isAnswer() && next.takesAnswerOf(old));
+        && left.values().stream()
+            .allMatch(each -> each.isAnswer() && next.takesAnswerOf(old, hierarchy));
   }
 
   /** The names of the fields of its result, which may also be a bare value. */
@@ -137,9 +138,13 @@ public record RunMigration(Method method, int number, String from, String to) {
   }
 
   private static String typeOf(LocalVariableNode variable) {
+    return nameOf(Objects.requireNonNullElse(variable.signature, variable.desc));
+  }
+
+  /** The type with that generic signature, as in Java. */
+  static String nameOf(String signature) {
     TraceSignatureVisitor text = new TraceSignatureVisitor(0);
-    new SignatureReader(Objects.requireNonNullElse(variable.signature, variable.desc))
-        .acceptType(text);
+    new SignatureReader(signature).acceptType(text);
     return text.getDeclaration()
         .replace(Names.binary(OptIns.ANSWER), "Answer")
         .replaceAll("(\\w+[.$])+[0-9]*", "");

@@ -245,7 +245,8 @@ final class RunWriter {
             Instructions.lineOf(site.call()),
             variablesOf(wait, levels),
             resultClass,
-            resultClass != null && MoveTypes.isGeneric(Type.getObjectType(resultClass), hierarchy));
+            resultClass != null && MoveTypes.isGeneric(Type.getObjectType(resultClass), hierarchy),
+            site.call().getNext().getOpcode() != POP);
     layouts.add(layout);
     Code code = new Code();
     int argumentIndex = wait.kind() == WaitKind.CONDITION ? -1 : site.pending().size() + 2;

@@ -109,7 +109,8 @@ final class SiteReader {
         kind,
         name,
         condition,
-        captures);
+        captures,
+        kind == WaitKind.ANSWER ? AnswerTypes.at(call, method, recipes, application) : null);
   }
 
   /**

@@ -1,13 +1,16 @@
 package baton.compiler.runs;
 
 import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.application.OptIns;
 import baton.compiler.runs.WaitingMethod.Variable;
 import baton.compiler.runs.WaitingMethod.Wait;
 import baton.steps.calls.WaitName;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 
 /**
@@ -17,6 +20,7 @@ import org.objectweb.asm.tree.ClassNode;
  * @param number tells it from all other waits of the application
  * @param resultClass what the code casts the result of the wait to, or null
  * @param isResultGeneric whether that class has type arguments, which a cast does not show
+ * @param usesResult false if the code discards it
  */
 record WaitLayout(
     Method run,
@@ -26,18 +30,36 @@ record WaitLayout(
     int line,
     List<Variable> variables,
     String resultClass,
-    boolean isResultGeneric) {
+    boolean isResultGeneric,
+    boolean usesResult) {
   /** Of the class that declares the variables. It is in the package of their types. */
   String className() {
     return run.owner().name + "$" + WaitName.classSuffixOf(point.name(), version);
   }
 
   /** Whether both wait for an answer, and this one can take that of the other. */
-  boolean takesAnswerOf(WaitLayout old) {
+  boolean takesAnswerOf(WaitLayout old, Hierarchy hierarchy) {
     return point.kind() == WaitKind.ANSWER
         && old.point.kind() == WaitKind.ANSWER
-        && !isResultGeneric
-        && (resultClass == null || resultClass.equals(old.resultClass));
+        && takesAnswerOf(old.answerType(), hierarchy);
+  }
+
+  /** The generic signature is Object's if the type is unknown. */
+  boolean takesAnswerOf(String type, Hierarchy hierarchy) {
+    return !usesResult
+        || (!hidesTypeArguments() && AnswerTypes.fits(type, answerType(), hierarchy));
+  }
+
+  /** Whether the code relies on type arguments of the answer that no declaration shows. */
+  boolean hidesTypeArguments() {
+    return isResultGeneric && point.answerType() == null;
+  }
+
+  /** The generic signature of the answer, as far as a declaration or else a cast shows it. */
+  String answerType() {
+    return point.answerType() != null
+        ? point.answerType()
+        : resultClass == null ? OptIns.OBJECT : Type.getObjectType(resultClass).getDescriptor();
   }
 
   /** Of the subclass that the runs of that concrete class store. */

@@ -57,13 +57,15 @@ record WaitingMethod(
   /**
    * @param condition makes the condition just before the call, or is null
    * @param captures the operands of that instruction
+   * @param answerType the generic signature of what it awaits, or null if none is known
    */
   record Wait(
       Site site,
       WaitKind kind,
       String name,
       InvokeDynamicInsnNode condition,
-      List<Recipe> captures) {}
+      List<Recipe> captures,
+      String answerType) {}
 
   /** A call of a private method that waits. */
   record Call(Site site, WaitingMethod callee) {}

@@ -29,7 +29,7 @@ import org.objectweb.asm.tree.TypeInsnNode;
  * by the class hierarchy, so it errs towards more.
  */
 final class CodeReach {
-  /** By their contracts these change nothing, and nearly any code may lead to them. */
+  /** Nearly any code may lead to these, so they are left to {@link HandedCallbacks}. */
   private static final Set<String> OF_OBJECT =
       Set.of("equals(Ljava/lang/Object;)Z", "hashCode()I", "toString()Ljava/lang/String;");
 
@@ -79,6 +79,10 @@ final class CodeReach {
         methods.flatMap(each -> Stream.of(each.node().instructions.toArray())).toList());
   }
 
+  static boolean isOfObject(Method method) {
+    return OF_OBJECT.contains(method.node().name + method.node().desc);
+  }
+
   boolean uses(Field field) {
     return read.contains(field) || writes.containsKey(field);
   }
@@ -89,7 +93,7 @@ final class CodeReach {
   }
 
   private void follow(Method method) {
-    if (!OF_OBJECT.contains(method.node().name + method.node().desc) && seen.add(method)) {
+    if (!isOfObject(method) && seen.add(method)) {
       method.node().instructions.forEach(open::add);
     }
   }

@@ -63,6 +63,7 @@ public final class FieldInitialisers {
   private final Hierarchy hierarchy;
   private final CodeText text;
   private final Application application;
+  private final HandedCallbacks callbacks;
 
   /** Of all classes together. Where that is harmless, so is each class's own. */
   private final CodeReach anyConstruction;
@@ -81,7 +82,8 @@ public final class FieldInitialisers {
     text = new CodeText(bodies);
     this.application = application;
     List<Method> all = application.methods().stream().filter(Method::isConstructor).toList();
-    anyConstruction = CodeReach.of(application, all.stream());
+    callbacks = new HandedCallbacks(application);
+    anyConstruction = reachOf(all);
     Stream.concat(all.stream(), anyConstruction.methods())
         .forEach(
             method ->
@@ -102,15 +104,26 @@ public final class FieldInitialisers {
     return constructions.computeIfAbsent(
         type,
         _ ->
-            CodeReach.of(
-                application,
+            reachOf(
                 hierarchy.subtypes(type.name).stream()
                     .flatMap(
                         each ->
                             Stream.concat(
                                 constructorsOf(each).stream()
                                     .map(constructor -> constructor.method),
-                                makers.getOrDefault(each.name, Set.of()).stream()))));
+                                makers.getOrDefault(each.name, Set.of()).stream()))
+                    .toList()));
+  }
+
+  private CodeReach reachOf(List<Method> methods) {
+    CodeReach called = CodeReach.of(application, methods.stream());
+    List<Method> handed =
+        callbacks
+            .thatChangeAfter(Stream.concat(methods.stream(), called.methods()).toList())
+            .toList();
+    return handed.isEmpty()
+        ? called
+        : CodeReach.of(application, Stream.concat(methods.stream(), handed.stream()));
   }
 
   public static void extract(Application application, Map<String, Body> bodies) {

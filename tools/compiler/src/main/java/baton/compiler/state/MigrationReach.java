@@ -20,6 +20,7 @@ import baton.compiler.application.MigrationMarks;
 import baton.compiler.check.reach.TypeUse;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
+import baton.steps.calls.HiddenRun;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -84,11 +85,16 @@ final class MigrationReach {
     Stream<Field> own =
         ownFields.stream()
             .filter(field -> migration.isConstructor() || taken.contains(field.node().name));
-    return Stream.of(own, assignedFields().stream(), reach.read.stream())
-        .flatMap(fields -> fields)
-        .filter(field -> field != null && !field.owner().name.startsWith("baton/"))
-        .map(field -> field.node().name)
-        .collect(Collectors.toSet());
+    Stream<String> declared =
+        Stream.of(own, assignedFields().stream(), reach.read.stream())
+            .flatMap(fields -> fields)
+            .filter(field -> field != null && !field.owner().name.startsWith("baton/"))
+            .map(field -> field.node().name);
+    Stream<String> result =
+        assignedFields().stream()
+            .map(field -> field.node().name)
+            .filter(HiddenRun.RESULT_FIELD::equals);
+    return Stream.concat(declared, result).collect(Collectors.toSet());
   }
 
   /** A constructor that it calls fills only a new object. */

@@ -1,10 +1,8 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,37 +53,74 @@ class NewFieldsTest {
     assertThat(deploys.read("show", "[]")).isEqualTo(value);
   }
 
-  /** In docs/known-issues.md. */
-  @Test
-  void knownIssueAConstructorChangesANewFieldThroughToString() {
-    String source =
-        """
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "title = \"box \" + label; | public String toString() { NOTE return \"\"; }",
+        "title = label.toString(); | public String toString() { NOTE return \"\"; }",
+        "title = \"%s\".formatted(label); | public String toString() { NOTE return \"\"; }",
+        "title = \"\" + List.of(new Wrap(label)); | public String toString() { NOTE return \"\"; }",
+        "new HashSet<>().add(label); | public int hashCode() { NOTE return 1; }",
+        "Objects.equals(label, key); | public boolean equals(Object o) { NOTE return false; }",
+        "new TreeSet<>().add(label); | public int compareTo(Object o) { NOTE return 0; }",
+        "Optional.of(this).ifPresent(hook); | /**/"
+      })
+  void soIsOneThatACallbackChanges(String construction, String member) {
+    String source = boxes(construction, member, "box.lines().add(\"noted\");");
+    Deploys boxes = new Deploys(Releases.of(source, 0));
+    assertThat(boxes.write("open", "[\"old\"]")).isEqualTo("null");
+
+    assertThat(boxes.deploy(Releases.of(source, 1)).getFirst()).contains("Box.lines is new");
+
+    String migration = "@Migration(2) void add() { lines = new ArrayList<>(List.of(\"noted\")); }";
+    assertThat(boxes.deploy(Releases.of(source, 1).replace("/*migration*/", migration))).isEmpty();
+    assertThat(boxes.read("count", "[\"old\"]")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "title = \"box \" + label; | String.join(\",\", box.lines());",
+        "title = \"box \" + label; | new StringBuilder().append(1).append(\"%s\".formatted(box.lines));",
+        "title = \"box \" + label; | var all = new ArrayList<>(); for (var each : box.lines) all.add(each);",
+        "title = \"box \" + key; | box.lines.add(\"noted\");",
+        "List.of(1).forEach(each -> title = \"\"); | box.lines.add(\"noted\");"
+      })
+  void aCallbackThatOnlyReadsOrIsNotReachedDoesNotCount(String construction, String note) {
+    String source = boxes(construction, "public String toString() { NOTE return \"\"; }", note);
+    Deploys boxes = new Deploys(Releases.of(source, 0));
+    assertThat(boxes.write("open", "[\"old\"]")).isEqualTo("null");
+
+    assertThat(boxes.deploy(Releases.of(source, 1))).isEmpty();
+  }
+
+  private static String boxes(String construction, String memberOfLabel, String note) {
+    return """
         public class Main {
-          @Workflow public static void open(String key) { new Box(key); }
+          @Workflow public static void open(String key) { new Box(key, box -> { NOTE }); }
           @Workflow public static int count(Box box) { return «0¦box.lines.size()»; }
         }
         class Box extends Entity {
-          «¦final List<String> lines = new ArrayList<>();»
+          «¦List<String> lines = new ArrayList<>(); List<String> lines() { return lines; }»
           final Label label = new Label(this);
-          final String title;
-          Box(String key) { super(key); title = "box " + label; }
+          String title;
+          Box(String key, java.util.function.Consumer<Box> hook) { super(key); %s }
+          /*migration*/
         }
-        class Label {
+        record Wrap(Label label) {}
+        class Label %s {
           final Box box;
           Label(Box box) { this.box = box; }
-          public String toString() { «¦box.lines.add("printed");» return "label"; }
+          %s
         }
-        """;
-    Deploys boxes = new Deploys(Releases.of(source, 0));
-    assertThat(boxes.write("open", "[\"old\"]")).isEqualTo("null");
-    boxes.deploy(Releases.of(source, 1));
-    assertThat(boxes.write("open", "[\"new\"]")).isEqualTo("null");
-
-    String stored = boxes.read("count", "[\"old\"]");
-    String made = boxes.read("count", "[\"new\"]");
-
-    assertThat(stored).isEqualTo("0");
-    assertThatThrownBy(() -> assertThat(made).isEqualTo(stored)).hasMessageContaining("\"1\"");
+        """
+        .formatted(
+            construction,
+            memberOfLabel.contains("compareTo") ? "implements Comparable<Object>" : "",
+            memberOfLabel)
+        .replace("NOTE", "«¦" + note + "»");
   }
 
   /**

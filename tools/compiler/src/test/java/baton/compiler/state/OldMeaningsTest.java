@@ -1,11 +1,11 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -217,20 +217,99 @@ class OldMeaningsTest {
     assertThat(centsAtTheEnd()).isEqualTo("7500");
   }
 
-  /** In docs/known-issues.md. The test before is its control. */
   @Test
-  void knownIssueDeletingAMoveRevivesCodeThatWasKeptWithoutAHistory() {
+  void norIfTheMoveWasDeployedWhenNoHistoryWasHandedOn() {
     begin(
         GO + "await(\"on\", () -> signals > 1); account.charge(«25¦2_500»);",
         "«¦record At(Account account) {} @Migration(value = 2, from = \"on\", to = \"on\") At move(Account account) { return new At(account); }¦»");
     assertThat(deploy(1)).isEmpty();
     deploys.forget(resource -> resource.endsWith(".history")); // 0.4.0 wrote none.
 
-    deploy(2);
-    signal();
-    String cents = centsAtTheEnd();
+    String withTheMove = Releases.of(source, 1);
+    assertThat(deploys.deploy(withTheMove.replace("\"done\"", "\"done.\""))).isEmpty();
 
-    assertThatThrownBy(() -> assertThat(cents).isEqualTo("7500")).hasMessageContaining("9975");
+    assertThat(deploy(2)).singleElement().asString().contains("--drop Account.oldMeaning2");
+
+    signal();
+    assertThat(deploy(2)).isEmpty();
+    assertThat(centsAtTheEnd()).isEqualTo("7500");
+  }
+
+  @Test
+  void codeThatWasKeptWithoutAHistoryGoesOnUnlessMoreIsRevived() {
+    begin(GO + "account.charge(account.price()); «¦key();»", "");
+    assertThat(deploy(1, "Account.oldMeaning")).isEmpty();
+    deploys.forget(resource -> resource.endsWith(".history"));
+
+    assertThat(deploy(2)).isEmpty();
+
+    assertThat(centsAtTheEnd()).isEqualTo("7500");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Long | price | | 100 * result",
+        "long[] | new long[] {price} | | new long[] {100 * result[0]}",
+        "String | \"\" + price | String read() { return result().orElseThrow(); } | result + \"00\""
+      })
+  void theResultOfAnEndedRunMustBeConverted(
+      String type, String result, String reader, String conversion) {
+    endWith(type, result, (reader == null ? "" : reader) + "/*migration*/");
+
+    String refusal = deploy(1).getFirst();
+    assertThat(refusal).contains("Job/a has ended", "--drop Account.oldMeaning");
+    source =
+        source.replace(
+            "/*migration*/",
+            refusal.substring(refusal.indexOf("@Migration")).replace("TODO", conversion));
+    assertThat(deploy(1)).isEmpty();
+
+    deploys.write("begin", "[\"b\"]");
+    assertThat(deploys.status("Job", "a")).contains("2500").isEqualTo(deploys.status("Job", "b"));
+    assertThat(deploy(2)).isEmpty();
+    assertThat(deploys.status("Job", "a")).isEqualTo(deploys.status("Job", "b"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Long | null | /**/",
+        "Boolean | price > 0 | /**/",
+        "Account | account | /**/",
+        "String | \"paid \" + price | /**/",
+        "String | \"paid\" | boolean isPaid() { return result().equals(Optional.of(\"paid\")); }",
+        "Job.Bill | new Bill(price) | record Bill(long amount) { «¦@Migration(2) Bill(long amount, Migration m) { this(100 * amount); }» }"
+      })
+  void aResultWithoutAnOldUnitGoesThrough(String type, String result, String members) {
+    endWith(type, result, members);
+
+    assertThat(deploy(1)).isEmpty();
+  }
+
+  @Test
+  void onlyAMigrationMayConvertAResult() {
+    source =
+        SOURCE
+            .replace("job.signals++", "job.cheat()")
+            .formatted("", "void cheat() { migrateResult(each -> each); }");
+    deploys = new Deploys(Releases.of(source, 0));
+    deploys.write("begin", "[\"a\"]");
+
+    assertThat(deploys.write("signal", "[\"a\"]")).contains("Unsupported", "migrateResult()");
+  }
+
+  private void endWith(String type, String result, String members) {
+    source =
+        SOURCE
+            .replace("Run<String>", "Run<" + type + ">")
+            .replace("String run", type + " run")
+            .replace("\"done\"", result)
+            .formatted("long price = account.price();", members);
+    deploys = new Deploys(Releases.of(source, 0));
+    deploys.write("begin", "[\"a\"]");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -161,22 +160,39 @@ class RunMigrationsTest {
     assertThat(signalAndLook("a")).isEqualTo("null new[5]");
   }
 
-  /** In docs/known-issues.md. The new code takes a list of numbers for one of texts. */
-  @Test
-  void knownIssueAnAnswerIsHandedOnToAWaitForOtherTypeArguments() {
+  /** The old code awaits a list of numbers, and the new code one of texts. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "return await(\"go\", ask(new Texts())).get(0); | <List<Integer>>",
+        "return await(\"go\", ask(new Texts())).get(0); | <List<String>>",
+        "return await(\"go\", ask(new Texts())).get(0); | /**/",
+        "return await(\"go\", ask(new Texts())).get(0); | <?>",
+        "Object texts = await(\"go\", ask(new Texts())); return \"\" + texts; | <List<Integer>>",
+        "var texts = ask(new Texts()); return await(\"go\", texts).get(0); | <List<Integer>>",
+        "return await(\"go\", List.of(ask(new Texts())).get(0)).get(0); | <List<Integer>>"
+      })
+  void anAnswerIsNotHandedOnToAWaitForOtherTypeArguments(String body, String arguments) {
     String counts = "record Counts() implements Effect<List<Integer>> {}";
     waitIn("return \"old\" + await(\"go\", ask(new Counts()));", counts);
+    String move =
+        "record Asked(Answer%s answer) {} %s Asked adopt(Answer%1$s answer) { return new Asked(answer); }"
+            .formatted(arguments, MIGRATION);
 
-    List<String> obstacles =
-        deploy(
-            "return await(\"go\", ask(new Texts())).get(0);",
-            counts
-                + "record Texts() implements Effect<List<String>> {}"
-                + "record Asked(Answer<List<Integer>> answer) {}"
-                + MIGRATION
-                + "Asked adopt(Answer<List<Integer>> answer) { return new Asked(answer); }");
+    assertThat(deploy(body, counts + "record Texts() implements Effect<List<String>> {}" + move))
+        .singleElement()
+        .asString()
+        .containsAnyOf("has an answer of the type", "does not show the type arguments");
 
-    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
+    String declared = "Answer<List<Integer>> counts() { return ask(new Counts()); }";
+    assertThat(
+            deploy(
+                "return \"new\" + await(\"go\", counts()).get(0);",
+                counts + declared + move.replace("String", "Integer")))
+        .isEmpty();
+    deploys.answerEffects("Job", "a", "[5]");
+    assertThat(signalAndLook("a")).isEqualTo("null new5");
   }
 
   @Test
