@@ -3,7 +3,7 @@ import json
 import re
 import signal
 
-from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
+from marks import NEEDS_KAFKA, not_in_ci, promise
 from rig import COUNTER, Site, app, attempt, baton, begin, wait
 
 
@@ -64,7 +64,6 @@ def test_undoing_the_last_deploy_keeps_the_one_before(control):
     promise(version == 2, f"undoing version 3 gives version {version}")
 
 
-@known_issue("sibling-topic")
 @not_in_ci(NEEDS_KAFKA)
 def test_delete_topic_spares_a_topic_that_the_new_one_was_not_restored_from(control):
     site = Site(app(COUNTER), workers=1).up()

@@ -10,6 +10,7 @@ import baton.engine.cluster.port.Streams;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -50,7 +51,13 @@ public record SupersededLog(Log old, Log current, Duration timeout) {
       return Optional.of("no worker has yet served the restored cluster");
     } else if (hasAllOf(before, after.timeline())) {
       return Optional.empty();
-    } else if (lastMillis(before) > restoreMicros / 1_000) {
+    }
+    List<Timeline.Gap> restores = restoresSince(before.timeline(), after.timeline());
+    if (restores.isEmpty()) {
+      return Optional.of(
+          "the cluster in --topic was not restored from it, but from one that came before both");
+    } else if (lastMillis(before)
+        > Math.min(restoreMicros, restores.getFirst().endPosition()) / 1_000) {
       return Optional.of("it has served since the restore, so that made only a copy");
     }
     return discardsLaterRequests
@@ -58,6 +65,19 @@ public record SupersededLog(Log old, Log current, Duration timeout) {
         : Optional.of(
             "it goes on to position %d, beyond what was restored. To give that up, add --discard"
                 .formatted(before.nextPosition() - 1));
+  }
+
+  /**
+   * The restores that lead from one history to the other, oldest first. Each leaves a gap that ends
+   * at its time, and later restores hand that on. So this is empty if the two are siblings.
+   */
+  private static List<Timeline.Gap> restoresSince(Timeline earlier, Timeline later) {
+    List<Timeline.Gap> gaps = later.gaps();
+    if (earlier.gaps().isEmpty()) {
+      return gaps;
+    }
+    int own = gaps.indexOf(earlier.gaps().getLast());
+    return own < 0 ? List.of() : gaps.subList(own + 1, gaps.size());
   }
 
   private static boolean hasAllOf(LogHead before, Timeline restored) {

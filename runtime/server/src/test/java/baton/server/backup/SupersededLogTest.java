@@ -2,11 +2,16 @@ package baton.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.batch.Batch;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.settings.Settings;
+import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.filelog.FileLog;
 import java.io.IOException;
@@ -73,6 +78,39 @@ class SupersededLogTest {
   }
 
   @Test
+  void aSiblingOfTheRestoreKeepsItsRequests() throws Exception {
+    Log live = served(restored());
+    Log audit = claim(restored());
+
+    assertThat(verdict(live, audit, false)).contains("not restored from it");
+    assertThat(verdict(live, audit, true)).contains("not restored from it");
+  }
+
+  @Test
+  void aRestoredClusterMayGoOnceItHasItselfBeenRestored() throws Exception {
+    Log live = served(restored());
+    Log next = claim(restoredFrom(live));
+
+    assertThat(verdict(live, next, false)).isEqualTo(MAY_GO);
+    served(live);
+    assertThat(verdict(live, next, false)).contains("--discard");
+    assertThat(verdict(live, next, true)).isEqualTo(MAY_GO);
+  }
+
+  @Test
+  void aClusterThatWentOnStaysBesideALaterRestoreOfItsCopy() throws Exception {
+    Log staging = served(restored());
+    long servedMillis = System.currentTimeMillis() + 1;
+    old.at(servedMillis).batch(5, 2);
+    while (System.currentTimeMillis() <= servedMillis) {
+      Thread.onSpinWait();
+    }
+
+    assertThat(verdict(old.log, claim(restoredFrom(staging)), true))
+        .contains("served since the restore");
+  }
+
+  @Test
   void aClusterThatWentOnBesideACopyForStagingStays() throws Exception {
     Log staging = claim(restored());
     old.at(System.currentTimeMillis() + 1_000).batch(5, 2);
@@ -114,6 +152,30 @@ class SupersededLogTest {
   private Log restored() throws IOException {
     FileLog log = newLog();
     new BackupRestorer(backup(), OptionalLong.empty()).fill(log);
+    return log;
+  }
+
+  private Log restoredFrom(Log source) throws IOException {
+    FolderStore store = new FolderStore(folder.resolve("backup-" + logs.size()));
+    Backup.take(new LogReader(source, Duration.ZERO), store, Long.MAX_VALUE);
+    FileLog log = newLog();
+    new BackupRestorer(store, OptionalLong.empty()).fill(log);
+    return log;
+  }
+
+  /** A new leader commits one batch. */
+  private static Log served(Log log) {
+    LogHead head = new LogReader(claim(log), Duration.ZERO).head();
+    long position = head.timeline().nextPosition(head.endPosition());
+    Batch batch = new Batch(position, 0, position, 0, Settings.DEFAULT.limits());
+    LoggedBatch logged =
+        new LoggedBatch(batch, position + 5, List.of(), LoggedBatch.UNKNOWN_DIGEST, 0);
+    ControlLogState state = ControlLogState.read(log);
+    new ControlRecord.LeaderAppend(
+            state.generation(),
+            state.lastCommitted(),
+            List.of(head.timeline().with(batch), Manifest.of(logged)))
+        .appendTo(log);
     return log;
   }
 
