@@ -102,7 +102,7 @@ groups:
         expr: sum by (job) (increase(baton_bucket_sweeps_refused_total[15m])) > 0
         labels: {severity: ticket}
         annotations:
-          summary: Old bases stay in the bucket, since a copy of the cluster may need them. `baton purge` says why.
+          summary: Old bases stay in the bucket, since a copy of the cluster may need them, or all log nodes have rebooted. `baton purge` says why.
       - alert: BatonMembershipUnstable
         expr: max by (job) (changes(baton_generation[15m])) > 10
         labels: {severity: ticket}

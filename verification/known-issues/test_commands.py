@@ -1,5 +1,4 @@
 """The operator's commands, and the files that they read."""
-import http.server
 import json
 import os
 import re
@@ -9,9 +8,10 @@ import socket
 import subprocess
 from pathlib import Path
 
+from bucket import Bucket
 from harness.host import HOME
 from marks import NEEDS_KAFKA, downloads, known_issue, not_in_ci, promise
-from rig import PATIENCE_SECONDS, Client, Site, app, attempt, background, baton, begin, entry, jar, receiver, response, send, wait, write
+from rig import PATIENCE_SECONDS, Client, Site, app, attempt, baton, begin, entry, jar, receiver, response, send, wait, write
 from toolchains import java_home, jdk, maven
 
 MEMBERS = """public static class Member extends Entity {
@@ -162,42 +162,13 @@ def test_init_works_on_a_kafka_3_that_bounds_timestamps_or_names_that_setting(co
         Client(CLUSTER_URL).call("Member/join", "ada", 1)
 
 
-def small_bucket(keys):
-    """Serves whole objects from memory, lists none, and notes the access key of each request. Returns its URL."""
-    objects = {}
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        protocol_version = "HTTP/1.1"
-
-        def do_GET(self):
-            keys.append(re.search(r"Credential=(\w+)", self.headers["Authorization"])[1])
-            if self.command == "PUT":
-                objects[self.path] = self.rfile.read(int(self.headers["Content-Length"]))
-            if self.command != "GET":
-                status, body = 200, b""
-            elif "?" in self.path:
-                status, body = 200, b"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
-            else:
-                status, body = (200, objects[self.path]) if self.path in objects else (404, b"<Error><Code>NoSuchKey</Code></Error>")
-            self.send_response(status)
-            self.send_header("ETag", '"1"')
-            self.send_header("Content-Length", len(body))
-            self.end_headers()
-            self.wfile.write(body)
-
-        do_PUT = do_DELETE = do_GET
-
-    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-    background(server.serve_forever)
-    return f"http://127.0.0.1:{server.server_port}"
-
-
 @known_issue("rotated-keys")
 @not_in_ci("`cluster up` has deadlines")
 def test_cluster_up_gives_workers_the_new_keys_of_a_bucket(control):
-    keys = []
+    bucket = Bucket()
+    keys = bucket.keys
     up = ["cluster", "up", jar(MEMBERS), "--dir", "cluster", "--port", 8080, "--workers", 1, "--worker-memory", 700,
-          "--timeout", PATIENCE_SECONDS, "--", "--bucket", "s3://state/shop", "--bucket-endpoint", small_bucket(keys)]
+          "--timeout", PATIENCE_SECONDS, "--", *bucket.flags]
     os.environ.update(BATON_BUCKET_ACCESS_KEY_ID="old", BATON_BUCKET_SECRET_ACCESS_KEY="old-secret")
     baton(*up)
     Client(CLUSTER_URL).call("Member/join", "ada", 1)

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PurgeCommandTest {
   private final List<HttpServer> workers = new ArrayList<>();
@@ -30,9 +31,13 @@ class PurgeCommandTest {
     workers.forEach(worker -> worker.stop(0));
   }
 
-  @Test
-  void aPendingEffectHoldsUpNoOtherWorkersStore() throws IOException {
-    String refusal = "Mailer/m" + Admin.PURGED_BUT_FOR_AN_EFFECT;
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Mailer/m" + Admin.PURGED_BUT_FOR_AN_EFFECT,
+        Admin.PURGED_BUT_FOR_THE_BUCKET + "x"
+      })
+  void whatMustStayHoldsUpNoOtherWorkersStore(String refusal) throws IOException {
     String urls =
         String.join(",", worker("a", refusal), worker("b", refusal), worker("c", refusal));
 

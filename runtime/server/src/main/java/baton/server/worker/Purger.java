@@ -11,6 +11,7 @@ import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.BasePlace;
+import baton.engine.cluster.storage.BaseScrubber;
 import baton.engine.cluster.storage.BucketNames;
 import baton.engine.cluster.storage.BucketOwnership;
 import baton.server.archive.LogHead;
@@ -136,6 +137,8 @@ final class Purger {
                       sender.get()
                           + Admin.PURGED_BUT_FOR_AN_EFFECT
                           + ". Purge again once it has its answer, which `baton answer` can give.");
+                } else if (aboutLog.contains(Admin.PURGED_BUT_FOR_THE_BUCKET)) {
+                  throw new IllegalStateException(aboutLog.strip());
                 }
                 result.complete(aboutLog + name + " has purged its store.");
               } catch (InterruptedException | RuntimeException failure) {
@@ -264,7 +267,8 @@ final class Purger {
     List<String> otherTopics = outlasting(log::otherTopics);
     List<Integer> unpurged = outlasting(this::emptySpools);
     log.eraseTrimmed();
-    String aboutBucket = outlasting(() -> purgeBucket(snapshot, givenUpNanos));
+    BaseScrubber scrubber = new BaseScrubber(log);
+    String aboutBucket = outlasting(() -> purgeBucket(snapshot, givenUpNanos, scrubber));
     return report(start.horizonMillis(), otherTopics)
         + aboutTrims(untrimmed)
         + aboutBucket
@@ -288,7 +292,8 @@ final class Purger {
   }
 
   /** The leader deletes those files too, but nobody knows when. */
-  private String purgeBucket(Snapshot earlier, long committedNanos) throws InterruptedException {
+  private String purgeBucket(Snapshot earlier, long committedNanos, BaseScrubber scrubber)
+      throws InterruptedException {
     if (!(log.bucket().orElse(null) instanceof Bucket bucket)) {
       return "";
     }
@@ -300,7 +305,12 @@ final class Purger {
     LogHead head = reader.head();
     // The log could else still drop that snapshot, and need the files again.
     log.secureEnd(Streams.CONTROL, new ControlRecord.LeaderProbe().toBytes());
-    var _ = BucketOwnership.sweep(log, sizes, earlier, head.snapshot(), head.timeline());
+    try {
+      var _ =
+          BucketOwnership.sweep(log, scrubber, sizes, earlier, head.snapshot(), head.timeline());
+    } catch (BucketNotOwned refusal) {
+      return Admin.PURGED_BUT_FOR_THE_BUCKET + refusal.getMessage() + ".\n";
+    }
     List<String> others = BucketNames.prefixesOfOthers(sizes.keySet(), head.snapshot());
     return others.isEmpty()
         ? ""

@@ -80,10 +80,11 @@ public final class PurgeCommand implements Callable<Integer> {
             .println(
                 worker.change(path + (purged.isEmpty() ? firstScope : "&only=store"), new byte[0]));
       } catch (UsageException failure) {
-        if (!failure.getMessage().contains(Admin.PURGED_BUT_FOR_AN_EFFECT)) {
+        if (!failure.getMessage().contains(Admin.PURGED_BUT_FOR_AN_EFFECT)
+            && !failure.getMessage().contains(Admin.PURGED_BUT_FOR_THE_BUCKET)) {
           throw failure;
         }
-        refusal = failure; // An effect may be pending for long, and must hold up no other store.
+        refusal = failure; // Either may last for long, and must hold up no other store.
       }
       JsonNode status = new ObjectMapper().readTree(worker.get("/v1/admin/status"));
       noteLateAppends(status.path("lateAppends"));

@@ -2,10 +2,14 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.BlobRef;
+import baton.engine.cluster.port.BucketNotOwned;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.storage.BucketNames;
 import baton.engine.cluster.storage.BucketOwnership;
 import baton.engine.cluster.storage.ReadBack;
 import java.util.Arrays;
@@ -46,6 +50,24 @@ class BucketOwnershipTest extends BucketFixture {
 
     BucketOwnership.claim(log(), latest());
     assertOldFilesGo(second);
+  }
+
+  /** Nothing tells the two apart, so the bucket must not grow without end for either. */
+  @Test
+  void anImageOrARebootedLogStillDeletesTheBasesThatOnlyItHasHad() {
+    first.stop();
+    runLogAt("a:7", "b:8", "c:9");
+    start(first);
+    add(first, 20);
+    assertThat(purge(first)).isTrue();
+    Set<String> itsOwn = filesOfBase(latest().base());
+    runLogAt("a:4", "b:8", "c:9");
+    add(first, 20);
+
+    assertThat(purge(first)).isTrue();
+
+    assertThat(bucket.names()).containsAll(earlier).doesNotContainAnyElementsOf(itsOwn);
+    new ReadBack(log()).requireWhole(latest());
   }
 
   @Test
@@ -129,17 +151,61 @@ class BucketOwnershipTest extends BucketFixture {
     new ReadBack(log()).requireWhole(latest());
   }
 
-  @Test
-  void anOldBaseStaysIfItsReplacementIsNotWhole() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldBaseStaysUntilAWholeReplacementHasBeenReadBack(boolean keepsItsFiles) {
     long number = latest().number() + 2;
     first.process().orElseThrow().post(worker -> worker.purgeBefore(number));
     assertThat(eventLoop.runUntil(() -> latest().oldestBaseNumber() >= number, 20 * SECOND))
         .isTrue();
+    Snapshot.Base damaged = latest().base();
+    if (keepsItsFiles) {
+      filesOfBase(damaged).stream()
+          .filter(name -> !name.contains("index"))
+          .forEach(name -> bucket.put(name, new byte[1 << 20]));
+    } else {
+      bucket.names().removeIf(name -> !earlier.contains(name) && !name.matches(".*(mark|index).*"));
+    }
+    bucket.deletionObserver =
+        name -> {
+          if (earlier.contains(name)) {
+            assertThat(latest().base().number()).isGreaterThan(damaged.number());
+            new ReadBack(log()).requireWhole(latest());
+          }
+        };
 
-    bucket.names().removeIf(name -> !earlier.contains(name) && !name.matches(".*(mark|index).*"));
-    eventLoop.runFor(5 * SECOND);
+    eventLoop.runFor(20 * SECOND);
 
-    assertThat(bucket.names()).containsAll(earlier);
+    assertThat(bucket.names()).doesNotContainAnyElementsOf(earlier);
+  }
+
+  @Test
+  void anIndexThatRecordsNoAddressIsKnownByTheOtherFilesOfItsBase() {
+    Snapshot.Base base = latest().base();
+    BlobRef index = base.lastIndex();
+    String lost = index.file().replaceFirst("index-.*", "as-0.4.0-named-it");
+    Snapshot.Base old =
+        new Snapshot.Base(
+            base.number(),
+            new BlobRef(0, List.of(), index.length(), index.checksum(), lost, index.start()),
+            base.bytes(),
+            base.streamOffsets());
+
+    Set<String> others = filesOfBase(base);
+    bucket.names().removeIf(name -> name.contains("sitemark"));
+    BucketOwnership.requireNamedBy(old, log());
+
+    bucket.names().removeAll(others);
+    assertThatThrownBy(() -> BucketOwnership.requireNamedBy(old, log()))
+        .isInstanceOf(BucketNotOwned.class);
+  }
+
+  private Set<String> filesOfBase(Snapshot.Base base) {
+    String prefix = BucketNames.prefixOf(latest().clusterId()) + "%016x".formatted(base.number());
+    Set<String> files = filesWithState();
+    files.removeIf(name -> !name.startsWith(prefix));
+    assertThat(files).isNotEmpty();
+    return files;
   }
 
   private void restartUntilAllIsForgotten(SimulatedMachine machine) {

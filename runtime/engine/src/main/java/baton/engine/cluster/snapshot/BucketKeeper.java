@@ -6,6 +6,7 @@ import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.BucketFileLost;
 import baton.engine.cluster.port.BucketNotOwned;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.storage.BaseScrubber;
 import baton.engine.cluster.storage.BucketNames;
 import baton.engine.cluster.storage.BucketOwnership;
@@ -37,8 +38,10 @@ final class BucketKeeper {
   private final Periodic registration;
   private final Periodic scrub;
   private final BaseScrubber scrubber;
+  private final BaseScrubber sweepsScrubber;
   private final Runnable needsBase;
-  private boolean isBusy;
+  private boolean isMarking;
+  private boolean isSweeping;
   private boolean isScrubbing;
   private boolean isRegistering;
   private boolean hasVouched;
@@ -81,6 +84,7 @@ final class BucketKeeper {
     turn = new Periodic(clock);
     grace = new Periodic(clock);
     scrubber = new BaseScrubber(log);
+    sweepsScrubber = new BaseScrubber(log);
     scrub = new Periodic(clock);
     scrub.restart(SCRUB_MILLIS);
   }
@@ -105,8 +109,8 @@ final class BucketKeeper {
     boolean hasWork =
         latest != null
             && (latest.number() > markedNumber || latest.oldestBaseNumber() > sweptNumber);
-    if (hasWork && !isBusy && turn.isDue(periodMillis)) {
-      isBusy = true;
+    if (hasWork && !isMarking && turn.isDue(periodMillis)) {
+      isMarking = true;
       Snapshot marked = latest;
       String old = mark;
       Optional<Timeline> unvouched = Optional.of(timeline).filter(_ -> !hasVouched);
@@ -120,9 +124,10 @@ final class BucketKeeper {
             hasVouched = true;
             mark = name;
             markedNumber = marked.number();
+            isMarking = false;
             sweep();
           },
-          this::rest);
+          () -> isMarking = false);
     }
   }
 
@@ -147,12 +152,15 @@ final class BucketKeeper {
         _ -> isScrubbing = false,
         failure -> {
           isScrubbing = false;
-          if (failure instanceof BucketFileLost
-              && known.base().number() == snapshot.base().number()) {
-            telemetry.count("bucket_losses_found", 1);
-            needsBase.run();
-          }
+          replaceIfLost(snapshot, failure);
         });
+  }
+
+  private void replaceIfLost(Snapshot read, LogUnavailable failure) {
+    if (failure instanceof BucketFileLost && known.base().number() == read.base().number()) {
+      telemetry.count("bucket_losses_found", 1);
+      needsBase.run();
+    }
   }
 
   /** Runs in a job. */
@@ -165,15 +173,16 @@ final class BucketKeeper {
     return name;
   }
 
+  /** It reads all of the state, so marks go on beside it. */
   private void sweep() {
     if (toSweep == null && latest.oldestBaseNumber() > sweptNumber) {
       toSweep = latest;
       grace.restart(BucketNames.GRACE_PERIODS * periodMillis);
     }
-    if (toSweep == null || !grace.isDue(0)) {
-      rest();
+    if (isSweeping || toSweep == null || !grace.isDue(0)) {
       return;
     }
+    isSweeping = true;
     String prefix = BucketNames.prefixOf(latest.clusterId());
     jobs.attempt(() -> bucket.sizes(prefix), this::deleteUnneeded, this::rest);
   }
@@ -183,7 +192,7 @@ final class BucketKeeper {
     Snapshot snapshot = latest;
     Timeline itsTimeline = timeline;
     jobs.attemptOrTell(
-        () -> BucketOwnership.sweep(log, sizes, earlier, snapshot, itsTimeline),
+        () -> BucketOwnership.sweep(log, sweepsScrubber, sizes, earlier, snapshot, itsTimeline),
         count -> {
           telemetry.count("bucket_files_deleted", count);
           sweptNumber = earlier.oldestBaseNumber();
@@ -192,11 +201,15 @@ final class BucketKeeper {
         },
         failure -> {
           telemetry.count("bucket_sweeps_refused", failure instanceof BucketNotOwned ? 1 : 0);
+          if (failure instanceof BucketNotOwned) {
+            toSweep = null; // Bases that are given up later may go.
+          }
+          replaceIfLost(snapshot, failure);
           rest();
         });
   }
 
   private void rest() {
-    isBusy = false;
+    isSweeping = false;
   }
 }

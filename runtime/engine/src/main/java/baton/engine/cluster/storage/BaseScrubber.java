@@ -24,6 +24,7 @@ public final class BaseScrubber {
   private record Contents(List<BlobRef> blobs, Optional<Snapshot.Base> beneath) {}
 
   private final Log log;
+  private final ReadBack readBack;
 
   /** By their indexes, so that a pass reads only those of new layers. */
   private Map<BlobRef, Contents> known = Map.of();
@@ -32,6 +33,7 @@ public final class BaseScrubber {
 
   public BaseScrubber(Log log) {
     this.log = log;
+    readBack = new ReadBack(log);
   }
 
   /** Looks for all the files, and reads the next few. */
@@ -41,12 +43,13 @@ public final class BaseScrubber {
     // Each leader begins somewhere else, so that short generations reach every file too.
     nextStep = nextStep < 0 ? latest.number() * STEPS_IN_A_PASS : nextStep;
     for (int i = 0; i < Math.min(STEPS_IN_A_PASS, steps.size()); i++) {
-      var _ = read(steps.get(Math.floorMod(nextStep++, steps.size())));
+      var _ = readBack.read(steps.get(Math.floorMod(nextStep++, steps.size())));
     }
   }
 
-  void requireListed(Snapshot latest) {
-    var _ = listed(latest);
+  /** Reads all the files. After a failure, the next call goes on from there. */
+  void requireSound(Snapshot latest) {
+    readBack.requireSound(listed(latest));
   }
 
   /** All the blobs of that snapshot's base that lie in the bucket. */
@@ -70,17 +73,8 @@ public final class BaseScrubber {
   }
 
   private Contents contentsOf(BlobRef blob) {
-    SnapshotIndex index = SnapshotIndex.CODEC.decode(read(List.of(blob)).getFirst());
+    SnapshotIndex index = SnapshotIndex.CODEC.decode(readBack.read(List.of(blob)).getFirst());
     return new Contents(
         index.parts().stream().map(SnapshotPart::blobRef).toList(), index.beneath());
-  }
-
-  /** Bytes may have been damaged only on their way, so a second read decides. */
-  private List<byte[]> read(List<BlobRef> blobs) {
-    try {
-      return Blobs.read(log, blobs);
-    } catch (BucketFileLost _) {
-      return Blobs.read(log, blobs);
-    }
   }
 }

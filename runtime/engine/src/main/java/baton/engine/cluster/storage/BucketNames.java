@@ -84,6 +84,14 @@ public final class BucketNames {
         .toList();
   }
 
+  /** Those of the files that were written for a snapshot beyond that position. */
+  static List<String> writtenAfter(long position, Collection<String> names, Snapshot latest) {
+    return filesOf(latest, names)
+        .filter(file -> positionOf(file) > position)
+        .map(Matcher::group)
+        .toList();
+  }
+
   /** A file with this cluster's ID that it is not known to have written. See the above. */
   public static Optional<String> firstOfAnotherHistory(
       Collection<String> names, Snapshot latest, Timeline timeline, Set<String> vouched) {

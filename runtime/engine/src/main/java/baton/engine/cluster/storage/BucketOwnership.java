@@ -1,5 +1,6 @@
 package baton.engine.cluster.storage;
 
+import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.BlobRef;
@@ -8,30 +9,43 @@ import baton.engine.cluster.port.Bucket;
 import baton.engine.cluster.port.BucketNotOwned;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Binds a cluster and its bucket to each other. Every method blocks, unless it says otherwise.
  *
  * <p><b>The log names its bucket</b> by the index of its latest base or layer, whose name is
- * unique. Nothing is written to a bucket that lacks that file, unless it has the address that the
- * name records, and so has only lost it.
+ * unique. Nothing is written to a bucket that lacks that file, unless it has only lost it: then it
+ * has the address that the name records, or else other files that were written with it.
  *
  * <p><b>The bucket names its logs.</b> Each leader keeps a file there that is named for its {@link
- * LogSite}. Nobody deletes a base beside the file of another site, since that log may need it, even
- * if it has been stopped for long. Only an operator's {@link #claim} removes such a file.
+ * LogSite}, and for the position at which that site began. Two sites may be an original and its
+ * image, even if one has been silent for long. So beside another's file, a log deletes only what it
+ * wrote after both began. Only an operator's {@link #claim} removes such a file.
  */
 public final class BucketOwnership {
   private static final String SITE = "sitemark-";
+  private static final String INDEX = "index-";
+  private static final String SINCE = "since";
+
+  /** A site whose file has no position may have begun at any time. */
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  /**
+   * @param sincePosition where its log ended when the site was first noted. Files up to there may
+   *     be another site's too.
+   */
+  private record SiteMark(String name, LogSite site, long sincePosition) {}
 
   private BucketOwnership() {}
 
   /** Does not block. What the name of an index has after its prefix. */
   static String indexInfixOf(Bucket bucket) {
-    return "index-" + BucketNames.hashOf(bucket.address()) + "-";
+    return INDEX + BucketNames.hashOf(bucket.address()) + "-";
   }
 
   /** Call it before a write. Any bucket will do while the latest base lies in the log. */
@@ -44,46 +58,62 @@ public final class BucketOwnership {
     }
   }
 
-  /** Keeps the file of this log's site up to date, and returns the files of other sites. */
-  public static List<String> register(Log log, Snapshot latest) {
+  /**
+   * Keeps the file of this log's site up to date. Returns the last position whose files another
+   * site may need, or -1.
+   */
+  public static long register(Log log, Snapshot latest) {
     requireNamedBy(latest.base(), log);
     Bucket bucket = Blobs.bucketOf(log);
     LogSite here = LogSite.of(log.nodePlaces());
-    Map<String, LogSite> sites = sitesIn(bucket, latest);
-    if (!here.knowsFolders() && sites.values().stream().anyMatch(LogSite::knowsFolders)) {
+    List<SiteMark> marks = siteMarksIn(bucket, latest);
+    if (!here.knowsFolders() && marks.stream().anyMatch(mark -> mark.site.knowsFolders())) {
       throw new LogUnavailable("no log node says where it runs, so the bucket is left alone");
     }
-    List<String> own =
-        sites.keySet().stream().filter(name -> here.continues(sites.get(name))).toList();
+    List<SiteMark> own = marks.stream().filter(mark -> here.continues(mark.site)).toList();
     if (!here.nodes().isEmpty()
-        && own.stream().noneMatch(name -> sites.get(name).nodes().containsAll(here.nodes()))) {
-      var _ = bucket.write(sitePrefixOf(latest) + here.toText() + "-", new byte[1]);
-      own.forEach(bucket::delete);
+        && own.stream().noneMatch(mark -> mark.site.nodes().containsAll(here.nodes()))) {
+      long since = lastBeginning(own);
+      since = since == UNKNOWN ? ControlLogState.read(log).settledPosition() : since;
+      String name = sitePrefixOf(latest) + here.toText() + "-" + SINCE + since + "-";
+      var _ = bucket.write(name, new byte[1]);
+      own.forEach(mark -> bucket.delete(mark.name));
     }
-    return sites.keySet().stream().filter(name -> !own.contains(name)).toList();
+    return own.size() == marks.size() ? -1 : Math.max(lastBeginning(own), lastBeginning(marks));
   }
 
   /**
    * Deletes the bases that are {@linkplain BucketNames#unneeded no longer needed}, and returns how
-   * many files those had. It deletes nothing unless this bucket has all that replaces them.
+   * many files those had. It first has the scrubber read back all that replaces them. Throws {@link
+   * BucketNotOwned} if any must stay for another log, once it has deleted the others.
    */
   public static int sweep(
-      Log log, Map<String, Long> sizes, Snapshot earlier, Snapshot latest, Timeline timeline) {
+      Log log,
+      BaseScrubber scrubber,
+      Map<String, Long> sizes,
+      Snapshot earlier,
+      Snapshot latest,
+      Timeline timeline) {
     Bucket bucket = Blobs.bucketOf(log);
     Set<String> vouched = BucketVouchers.read(bucket, sizes, latest, timeline);
-    List<String> old = BucketNames.unneeded(sizes.keySet(), earlier, latest, timeline, vouched);
+    List<String> unneeded =
+        BucketNames.unneeded(sizes.keySet(), earlier, latest, timeline, vouched);
+    List<String> old = unshared(unneeded, log, latest);
     if (!old.isEmpty()) {
-      requireNoOtherSite(log, latest);
-      new BaseScrubber(log).requireListed(latest);
+      scrubber.requireSound(latest);
+      old = unshared(old, log, latest); // A copy may have started during the read.
       old.forEach(bucket::delete);
+    }
+    if (old.size() < unneeded.size()) {
+      throw refusal(
+          "the log has run on other hosts or folders, or all of its hosts have rebooted at once,"
+              + " which looks just like an image of them");
     }
     return old.size();
   }
 
-  public static void requireNoOtherSite(Log log, Snapshot latest) {
-    if (!register(log, latest).isEmpty()) {
-      throw refusal("log nodes on other hosts or folders have used it for this cluster");
-    }
+  private static List<String> unshared(List<String> names, Log log, Snapshot latest) {
+    return names.isEmpty() ? names : BucketNames.writtenAfter(register(log, latest), names, latest);
   }
 
   /**
@@ -97,35 +127,53 @@ public final class BucketOwnership {
     }
     BucketVouchers.claimAll(bucket, latest);
     LogSite here = LogSite.of(log.nodePlaces());
-    sitesIn(bucket, latest)
-        .forEach(
-            (name, site) -> {
-              if (!here.continues(site)) {
-                bucket.delete(name);
-              }
-            });
+    siteMarksIn(bucket, latest).stream()
+        .filter(mark -> !here.continues(mark.site))
+        .forEach(mark -> bucket.delete(mark.name));
     var _ = register(log, latest);
   }
 
   static BucketNotOwned refusal(String reason) {
     return new BucketNotOwned(
-        ("no old base is deleted from the bucket, since %s. Give each copy of the cluster its own"
-                + " copy of the bucket. Once no other needs this one, run `baton purge --own-bucket`")
+        ("old bases stay in the bucket, since %s. Give each copy of the cluster its own copy of the"
+                + " bucket. Once no other needs this one, run `baton purge --own-bucket`")
             .formatted(reason));
   }
 
   /** A claim leaves a file whose name begins with that of the index. */
   private static boolean isNamedBy(BlobRef index, Bucket bucket) {
-    return index.file().contains(indexInfixOf(bucket)) || !bucket.sizes(index.file()).isEmpty();
+    String file = index.file();
+    return file.contains(indexInfixOf(bucket))
+        || !bucket.sizes(file).isEmpty()
+        || (!file.contains(INDEX) && hasHad(file, bucket));
   }
 
-  private static Map<String, LogSite> sitesIn(Bucket bucket, Snapshot latest) {
+  /**
+   * For an index of 0.4.0, whose name records no address. A leader's marks show nothing, since
+   * 0.4.0 wrote them to any bucket.
+   */
+  private static boolean hasHad(String index, Bucket bucket) {
+    String[] parts = index.split("-", -1);
+    String cluster = parts[0] + "-";
+    return !bucket.sizes(cluster + SITE).isEmpty()
+        || bucket.sizes(cluster + parts[1]).keySet().stream()
+            .anyMatch(name -> !name.contains("mark-"));
+  }
+
+  private static List<SiteMark> siteMarksIn(Bucket bucket, Snapshot latest) {
     String prefix = sitePrefixOf(latest);
-    Map<String, LogSite> sites = new TreeMap<>();
-    for (String name : bucket.sizes(prefix).keySet()) {
-      sites.put(name, LogSite.parse(name.substring(prefix.length()).split("-", -1)[0]));
+    List<SiteMark> marks = new ArrayList<>();
+    for (String name : new TreeSet<>(bucket.sizes(prefix).keySet())) {
+      String[] parts = name.substring(prefix.length()).split("-", -1);
+      long sincePosition =
+          parts[1].startsWith(SINCE) ? Long.parseLong(parts[1].substring(SINCE.length())) : UNKNOWN;
+      marks.add(new SiteMark(name, LogSite.parse(parts[0]), sincePosition));
     }
-    return sites;
+    return marks;
+  }
+
+  private static long lastBeginning(List<SiteMark> marks) {
+    return marks.stream().mapToLong(SiteMark::sincePosition).max().orElse(UNKNOWN);
   }
 
   private static String sitePrefixOf(Snapshot snapshot) {

@@ -3,6 +3,7 @@ package baton.engine.cluster.storage;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.port.BucketFileLost;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import java.util.HashSet;
@@ -32,13 +33,28 @@ public final class ReadBack {
    */
   public void requireWhole(Snapshot snapshot) {
     // The newest come first, since deltas are kept for the shortest time.
-    List<BlobRef> blobs =
-        StateIndexes.partsOf(log, snapshot).reversed().stream().map(SnapshotPart::blobRef).toList();
+    requireSound(
+        StateIndexes.partsOf(log, snapshot).reversed().stream()
+            .map(SnapshotPart::blobRef)
+            .toList());
+  }
+
+  /** Likewise for those blobs. */
+  void requireSound(List<BlobRef> blobs) {
     sound.retainAll(new HashSet<>(blobs));
     List<BlobRef> unread = blobs.stream().filter(blob -> !sound.contains(blob)).toList();
     for (List<BlobRef> step : TransferSteps.of(unread, BlobRef::length, STEP_BYTES)) {
-      var _ = Blobs.read(log, step);
+      var _ = read(step);
       sound.addAll(step);
+    }
+  }
+
+  /** Bytes may have been damaged only on their way, so a second read decides. */
+  List<byte[]> read(List<BlobRef> blobs) {
+    try {
+      return Blobs.read(log, blobs);
+    } catch (BucketFileLost _) {
+      return Blobs.read(log, blobs);
     }
   }
 }

@@ -24,6 +24,9 @@ public interface Admin {
   /** In the refusal of a purge that has done all else. It follows the name of an entity. */
   String PURGED_BUT_FOR_AN_EFFECT = " has a pending effect whose body holds a dropped field";
 
+  /** Likewise, if old bases must stay for a copy of the cluster. The reason follows. */
+  String PURGED_BUT_FOR_THE_BUCKET = "The bucket is not purged: ";
+
   /** The change was not made, for the reason in the message. */
   final class Refused extends RuntimeException {
     public Refused(String reason) {
