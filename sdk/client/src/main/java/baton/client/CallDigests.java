@@ -12,7 +12,6 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -36,15 +35,10 @@ final class CallDigests {
   /** The digest of no traits. */
   private static final String PLAIN = "0";
 
-  /** Collections that may be views of one map: their classes are of one nest, and their size. */
-  private record Origin(Class<?> nestHost, int size) {}
-
-  private record Views(List<Collection<?>> keys, List<Collection<?>> values) {}
-
   private final ValueWalker walker;
   private final List<String> traits = new ArrayList<>();
   private final Map<Object, List<Place>> placesByIdentity = new HashMap<>();
-  private final Map<Origin, Views> views = new HashMap<>();
+  private final SplitMaps views = new SplitMaps();
   private boolean hasStructure;
 
   /** Where a part is. The elements of a set share one place, since they have no order. */
@@ -77,16 +71,8 @@ final class CallDigests {
     } else if ((kind.isCollection() || kind.isMap()) && !isOrdinary(kind)) {
       addTrait(place, kind.name());
     }
-    if (kind.isCollection()
-        && !(value instanceof List)
-        && identity == null
-        && mayBePaired(place, value)) {
-      Collection<?> view = (Collection<?>) value;
-      Views alike =
-          views.computeIfAbsent(
-              new Origin(view.getClass().getNestHost(), view.size()),
-              unused -> new Views(new ArrayList<>(), new ArrayList<>()));
-      (view instanceof Set ? alike.keys : alike.values).add(view);
+    if (kind.isCollection() || kind == PartKind.ARRAY) {
+      views.add(part.parts(), /* mayBeView= */ identity == null && !(value instanceof List));
     }
   }
 
@@ -115,16 +101,6 @@ final class CallDigests {
         .orElse(null);
   }
 
-  /** Beneath a set or a map, a retry may meet the views of two maps in another order. */
-  private static boolean mayBePaired(Place place, Object value) {
-    for (Place above = place; above != null; above = above.parent()) {
-      if (above.step() == Place.ANY) {
-        return false;
-      }
-    }
-    return Map.class.isAssignableFrom(value.getClass().getNestHost());
-  }
-
   /** The entry's "digests", or null if every argument is a scalar. */
   String text() {
     if (!hasStructure) {
@@ -136,24 +112,14 @@ final class CallDigests {
         all.add("=" + digestOfSet(places.stream().map(Place::toString).toList()));
       }
     }
-    List<String> maps = new ArrayList<>();
-    views.forEach(
-        (origin, alike) -> {
-          // A view does not tell its map. A wrong pair would refuse a retry, so none is guessed.
-          if (origin.size > 1 && alike.keys.size() == alike.values.size()) {
-            for (int i = 0; i < alike.keys.size(); i++) {
-              maps.add(digestOfEntries(alike.keys.get(i), alike.values.get(i)));
-            }
-          }
-        });
+    List<String> maps = views.passedApart().stream().map(this::digestOfEntries).distinct().toList();
     return (all.isEmpty() ? PLAIN : digestOfSet(all))
         + (maps.isEmpty() ? "" : "." + digestOfSet(maps));
   }
 
-  private String digestOfEntries(Collection<?> keys, Collection<?> values) {
-    Iterator<?> value = values.iterator();
+  private String digestOfEntries(Map<?, ?> map) {
     List<String> entries = new ArrayList<>();
-    keys.forEach(key -> entries.add(digestOfValue(key) + digestOfValue(value.next())));
+    map.forEach((key, value) -> entries.add(digestOfValue(key) + digestOfValue(value)));
     return digestOfSet(entries);
   }
 

@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Hashtable;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,7 +32,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -537,10 +540,9 @@ class ClientValuesTest {
             cents));
   }
 
-  /** The calls should differ. */
   @Test
-  void knownIssueTheViewsOfAReadOnlyMapAreNotPaired() {
-    assertAlike(
+  void theViewsOfAReadOnlyMapArePaired() {
+    assertDiffer(
         zip(Collections.unmodifiableMap(new LinkedHashMap<>(table("Aa", 1, "BB", 900)))),
         zip(Collections.unmodifiableMap(new LinkedHashMap<>(table("BB", 1, "Aa", 900)))));
   }
@@ -554,22 +556,58 @@ class ClientValuesTest {
         Call.of(ClientSamples::zip, names, table("BB", 900, "Aa", 1).values()));
   }
 
-  /** The calls should differ. */
   @Test
-  void knownIssueACopyOfAMapsKeysIsNotPairedWithItsValues() {
+  void aCopyOfAMapsKeysIsPairedWithItsValues() {
     List<String> names = List.of("Aa", "BB");
 
-    assertAlike(
+    assertDiffer(
         Call.of(ClientSamples::zip, names, table("Aa", 1, "BB", 900).values()),
         Call.of(ClientSamples::zip, names, table("Aa", 900, "BB", 1).values()));
   }
 
-  /** The calls should be alike. */
   @Test
-  void knownIssueTheKeysOfOneMapArePairedWithTheValuesOfAnother() {
-    Set<String> names = table("x", 0, "y", 0).keySet();
+  void aCopyOfAMapsValuesIsPairedWithItsKeys() {
+    List<Long> cents = List.of(1L, 900L);
 
     assertDiffer(
+        Call.of(ClientSamples::zip, table("Aa", 1, "BB", 900).keySet(), cents),
+        Call.of(ClientSamples::zip, table("BB", 1, "Aa", 900).keySet(), cents));
+  }
+
+  @Test
+  void everyKindOfMapIsPairedWithItself() {
+    List<UnaryOperator<Map<String, Long>>> kinds =
+        List.of(
+            Map::copyOf,
+            ConcurrentHashMap::new,
+            Hashtable::new,
+            Collections::synchronizedMap,
+            map ->
+                Collections.unmodifiableMap(Collections.checkedMap(map, String.class, Long.class)));
+
+    for (UnaryOperator<Map<String, Long>> kind : kinds) {
+      Call<String> first = zip(kind.apply(table("Aa", 1, "BB", 900)));
+      assertDiffer(first, zip(kind.apply(table("Aa", 900, "BB", 1))));
+      assertAlike(first, zip(kind.apply(table("BB", 900, "Aa", 1))));
+    }
+  }
+
+  @Test
+  void whatAViewHidesIsNeitherSentNorHashed() {
+    List<Object> cycle = new ArrayList<>();
+    cycle.add(List.of(cycle));
+    Map<String, Object> hidden = Map.of("a", cycle, "b", (Runnable) () -> {});
+
+    assertAlike(
+        Call.of(ClientSamples::zip, hidden.keySet(), List.of(1L, 2L)),
+        Call.of(ClientSamples::zip, Map.of("a", 3, "b", 4).keySet(), List.of(1L, 2L)));
+  }
+
+  @Test
+  void theKeysOfOneMapAreNotPairedWithTheValuesOfAnother() {
+    Set<String> names = table("x", 0, "y", 0).keySet();
+
+    assertAlike(
         Call.of(ClientSamples::zip, names, table("Aa", 1, "BB", 900).values()),
         Call.of(ClientSamples::zip, names, table("BB", 900, "Aa", 1).values()));
   }
