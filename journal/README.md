@@ -59,6 +59,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [426. Migrations of waiting runs](426-migrations-of-runs.md)
 - [430. One walker for the Java client's values](430-one-walker-for-values.md)
 - [635. The first call's terms](635-the-first-calls-terms.md)
+- [706. The map behind a view, and two retries that stay wrong](706-the-map-behind-a-view.md)
 - [435. An offset counts only with the epoch that gave it](435-an-offset-counts-only-with-its-epoch.md)
 - [436. The log's ID is pinned on each host](436-pinning-the-log.md)
 - [437. Which known losses and wrong answers are limits](437-limits-are-not-bugs.md)
@@ -135,6 +136,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [571. 128 machines](571-128-machines.md)
 - [572. The release on sixteen machines](572-the-release-on-sixteen-machines.md)
 - [610. Whose bucket it is](610-whose-bucket.md)
+- [705. A reboot is an image](705-a-reboot-is-an-image.md)
 
 What these changes came to is in [the results](results/wrong-answers-0.4.0.md).
 

@@ -10,6 +10,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Accepted chains were held for 30 s, and their rate collapsed](ledger-1-accepted-chains-waited.md)
 - [A large cluster stopped itself about once a minute](dismissals-that-did-not-pay.md)
 - [Another call passed for a retry, and a retry for another call](retries-what-json-does-not-show.md)
+- [Views were paired with the wrong map, or with none](retries-views-of-maps.md)
 - [`baton pending --limit 1000` ended a worker](core-3-listing-what-is-pending.md)
 - [After a purge, a rehearsal wrote erased calls to disk again](tools-1-rehearsal-writes-erased-calls.md)
 - [A receiver that hung held up every other class of effect](core-1-a-backlog-holds-up-other-effects.md)
@@ -48,6 +49,8 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A bucket that was down filled the workers' disks](limits-3-a-scan-holds-up-compaction.md)
 - [A bucket that was down stopped the cluster at the next change](vault-1-an-old-copy-needs-the-bucket.md)
 - [Bases were deleted by a copy, or written to the wrong bucket](vault-3-whose-file-and-whose-bucket.md)
+- [An identical image deleted bases, and a lost index of 0.4.0 was never replaced](vault-10-an-identical-image.md)
+- [`delete-topic` deleted a sibling](vault-9-delete-topic-deleted-a-sibling.md)
 - [A worker of a copied log joined the original](vault-13-a-worker-of-a-copy-joins-the-original.md)
 - [A lost file was found late, and blocked its own repair](vault-11-a-lost-file-blocks-its-repair.md)
 - [Requests to the bucket hung, were cut off, or left copies](public-1-requests-to-the-bucket.md)

@@ -8,6 +8,7 @@ import baton.compiler.diagnostics.CompileFailed;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +31,25 @@ class UnsteadyLogTest {
     Path jar = KEPT.resolve("till.jar");
     assertThatThrownBy(() -> CompiledApplication.in(folder, jar)).isInstanceOf(CompileFailed.class);
     assertThat(CompiledApplication.jarToResume(folder, jar)).isEqualTo(jar);
+  }
+
+  /** In this other log, 0.4.0 answered the call with an address that it stored nowhere. */
+  @Test
+  void knownIssueARetryOfSuchACallGetsAnotherAddress(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    Path data = folder.resolve("data");
+    CompatibilityData.copyFiles(KEPT.resolve("log-with-an-address"), data.resolve("log"));
+    var refund = Map.of("payment", Map.of("@type", "Voucher", "code", "v"));
+    try (var dev = new DevProcess(KEPT.resolve("Club.java"), data)) {
+      JsonNode reply =
+          dev.call(List.of(DevProcess.request("refund", "Club/k", "refund", refund))).get(0);
+      String message = reply.at("/error/message").asText();
+
+      assertThat(reply.path("position").asLong()).isEqualTo(2);
+      assertThat(message).startsWith("class Club$Voucher cannot be cast to class Club$Card");
+      assertThatThrownBy(() -> assertThat(message).endsWith("'baton-program' @792bb476)"))
+          .isInstanceOf(AssertionError.class);
+    }
   }
 
   @Test
