@@ -45,9 +45,9 @@ class SlowLoansTest {
                   return sum;
                 }
                 @Workflow public static void layRow(int first, int count) { for (int n = first; n < first + count; n++) lay(n, n); }
-                @Workflow public static int cross(int start, int count) {
+                @Workflow public static int cross(int start, int count, int hotCount) {
                   int sum = at(start).step();
-                  for (int n = 1; n <= 8; n++) sum ^= at(n == 3 ? start % 4 : sum / 16 % count).step();
+                  for (int n = 1; n <= 8; n++) sum ^= at(n == 3 ? start % hotCount : sum / 16 % count).step();
                   return sum;
                 }
                 @Workflow public static int walk(int length, int count) {
@@ -89,22 +89,28 @@ class SlowLoansTest {
   }
 
   /** Each hot object has its own host, and all hosts' chains lead to the same cold objects. */
-  @Test
-  void knownIssueSuchChainsCanStillCollapse() {
-    assertThatThrownBy(() -> meanWaitOfCrossings(Settings.DEFAULT))
-        .hasMessageContaining("posts have no answer");
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void chainsThroughSeveralHotObjectsDoNotSpoilEachOthersCohorts(int seed) {
+    assertThat(longestWaitOfCrossings(seed, 3, 4)).isLessThan(30 * SECOND);
   }
 
-  private long meanWaitOfCrossings(Settings settings) {
-    int count = 100_000;
-    long waitMicros = 0;
-    for (int seed = 1; seed <= 3; seed++) {
-      fleet = new FleetSimulation(seed, STONES.program(), settings, 3, 20 * MILLI);
-      waitsOf(count / 1_000, 20, n -> Call.of("Stone", "layRow", 1_000 * n, 1_000));
+  /** Four hot objects often end on one host by chance, and so many do not. */
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void norDoChainsThroughManyHotObjectsOnManyHosts(int seed) {
+    assertThat(longestWaitOfCrossings(seed, 8, 32)).isLessThan(30 * SECOND);
+  }
 
-      waitMicros += waitsOf(8_000, 100_000, n -> Call.of("Stone", "cross", n, count)).getMax();
-    }
-    return waitMicros / 3;
+  static IntStream fewerSeeds() {
+    return IntStream.rangeClosed(1, Boolean.getBoolean("baton.long") ? 6 : 3);
+  }
+
+  private long longestWaitOfCrossings(int seed, int workerCount, int hotCount) {
+    int count = 100_000;
+    fleet = new FleetSimulation(seed, STONES.program(), Settings.DEFAULT, workerCount, 20 * MILLI);
+    waitsOf(count / 1_000, 20, n -> Call.of("Stone", "layRow", 1_000 * n, 1_000));
+    return waitsOf(8_000, 100_000, n -> Call.of("Stone", "cross", n, count, hotCount)).getMax();
   }
 
   /** Hosts take the same objects from each other. The simulation gives up after two minutes. */

@@ -292,6 +292,9 @@ final class BatchRunner {
     paused = null;
     cohorts.close(parts.nowNanos);
     close(batch);
+    if (cohorts.isDisputed() && outbox.self() < context.topology().highestHostInUse()) {
+      cohorts.disband().forEach(requests::forwardToHighestHost);
+    }
   }
 
   private boolean hasRoomIn(HostBatch batch) {

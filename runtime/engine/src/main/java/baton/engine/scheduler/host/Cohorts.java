@@ -78,6 +78,7 @@ final class Cohorts {
   private long closedNanos = Long.MIN_VALUE;
   private long tookNanos;
   private long finishedCount;
+  private boolean isDisputed;
 
   Cohorts(
       SchedulerTuning tuning,
@@ -252,7 +253,35 @@ final class Cohorts {
     isOpen = false;
     closedNanos = nowNanos;
     tookNanos = nowNanos - beganNanos;
+    isDisputed = residents.takeDisputeCount() > finishedCount && isCrowded();
     finishedCount = 0;
+  }
+
+  /**
+   * Whether the last cohort has left a crowd, and since the one before it, other hosts have wanted
+   * more of the cohorts' objects than requests have finished here. A member that meets another
+   * host's object is struck, which changes the keys of all behind it. What was fetched for them
+   * then lies in that host's way, so neither recovers. See journal page 710.
+   */
+  boolean isDisputed() {
+    return isDisputed;
+  }
+
+  /** Returns all that wait, and sends home what was fetched for them. No cohort may be open. */
+  List<Parcel> disband() {
+    for (int i = residents.count() - 1; i >= 0; i--) {
+      HostedSlot slot = residents.get(i);
+      Residence residence = slot.residence;
+      if (residence.isForCohort
+          && !residence.isBusy
+          && residence.pins.isEmpty()
+          && slot.allows(false)) {
+        residents.giveBack(slot);
+      }
+    }
+    List<Parcel> parcels = List.copyOf(waiting);
+    waiting.clear();
+    return parcels;
   }
 
   /** Dry runs go less and less far while they neither find keys nor let many members run. */

@@ -185,6 +185,14 @@ final class HostedRequests {
     leave(parcel);
   }
 
+  /** It pulls its busy objects there, and their other requests follow them. */
+  void forwardToHighestHost(Parcel parcel) {
+    counters.increment(SchedulerCounter.REDIRECTED_REQUESTS);
+    pinNeeds(parcel);
+    parcel.raiseMovesTo(context.tuning().maxMoves() / 2);
+    forward(parcel, context.topology().highestHostInUse());
+  }
+
   private ActorMessage.Join onward(Parcel parcel, long maxNeedCount) {
     require(parcel.kept == null, "a request that has a position stays", parcel);
     remoteReads.undo(parcel);

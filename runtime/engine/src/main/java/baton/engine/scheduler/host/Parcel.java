@@ -253,6 +253,11 @@ public final class Parcel {
     join = onward(join.moves(), loans, join.needs());
   }
 
+  /** The more often a request has moved, the stronger its {@link Demand}. */
+  void raiseMovesTo(int moves) {
+    join = onward(Math.max(moves, join.moves()), join.luggage(), join.needs());
+  }
+
   /** The values must not stay with it, where nothing counts them. */
   void forgetLuggage() {
     join = onward(join.moves(), List.of(), join.needs());

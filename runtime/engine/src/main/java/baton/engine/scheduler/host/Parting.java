@@ -115,10 +115,10 @@ final class Parting {
   }
 
   /**
-   * The request at that position did not find its own way here, and would not find a group that had
-   * left.
+   * The request at that position speaks against its group's leaving, as one does that did not find
+   * its own way here.
    */
-  void wasSentHere(long position) {
+  void holdBack(long position) {
     if (position == lastPosition) {
       lastGroup.crossingCount += CROSSINGS_FOR_A_STRAY;
     }

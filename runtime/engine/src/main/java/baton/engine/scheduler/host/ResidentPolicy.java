@@ -91,6 +91,8 @@ final class ResidentPolicy {
     if (residence.isBusy && residence.wasWritten) { // Groups can share what they only read.
 
       parting.used(slot, position);
+    } else if (residence.isForCohort && residence.useCount > 1 && hasWritten) {
+      parting.holdBack(position); // Two hosts' cohorts would dispute such objects.
     }
     boolean isFirstUse = residence.useCount == 1 && residence.wasFetched && !residence.wasNamed;
     if ((isFirstUse || turnsHot) && slot.sizeBytes() < context.tuning().largeBytes()) {
@@ -118,7 +120,7 @@ final class ResidentPolicy {
   }
 
   void wasSentHere(long position) {
-    parting.wasSentHere(position);
+    parting.holdBack(position);
   }
 
   /** A run has lacked it, and is the first to. */

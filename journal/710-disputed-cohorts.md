@@ -1,0 +1,1 @@
+# Cohorts that dispute their objects go to one host
