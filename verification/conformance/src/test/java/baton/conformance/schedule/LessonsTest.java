@@ -12,7 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the scheduler has learnt outlasts a change of generation, in simulated time. */
 class LessonsTest {
@@ -32,22 +33,30 @@ class LessonsTest {
                 }
               }
               """));
+  private static final int CALLS_PER_SECOND = 5_000;
   private static final int COUNT = 5_000;
   private static final int HOT_COUNT = 30;
 
   /** Far too few for any origin to learn from. */
   private static final int FEW = 60;
 
-  private final FleetSimulation fleet =
-      new FleetSimulation(1, TILLS.program(), Settings.DEFAULT, 4, 1_000);
+  private FleetSimulation fleet;
   private int requestCount;
 
-  @Test
-  void theFirstCallsAfterAFailoverKnowTheirKeysAndFindBusyObjectsAtTheirHosts() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void theFirstCallsAfterAFailoverKnowTheirKeysAndFindBusyObjectsAtTheirHosts(int seed) {
+    fleet = new FleetSimulation(seed, TILLS.program(), Settings.DEFAULT, 4, 1_000);
     run(COUNT, n -> Call.of("Till", "open", "till-" + n));
     IntFunction<Call> payment =
-        n -> Call.of("Till", "pay", "till-" + (HOT_COUNT + n), "till-" + n % HOT_COUNT);
-    run(COUNT - HOT_COUNT, payment);
+        n ->
+            Call.of(
+                "Till",
+                "pay",
+                "till-" + (HOT_COUNT + n % (COUNT - HOT_COUNT)),
+                "till-" + n % HOT_COUNT);
+    // Within a second, an owner may halve its counts before it has heard of most uses.
+    run(2 * CALLS_PER_SECOND, payment);
 
     fleet.kill(1, 0);
     fleet.idle(500_000);
@@ -63,7 +72,7 @@ class LessonsTest {
         IntStream.range(0, count)
             .mapToObj(n -> TILLS.submission("r" + requestCount++, calls.apply(n)))
             .toList();
-    FleetSimulation.Measured run = fleet.run(submissions, 5_000, 10);
+    FleetSimulation.Measured run = fleet.run(submissions, CALLS_PER_SECOND, 10);
     assertThat(run.replies()).allMatch(reply -> reply.status() == SubmissionReply.Status.COMMITTED);
     return run.counters();
   }

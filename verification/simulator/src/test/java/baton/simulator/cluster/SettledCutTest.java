@@ -67,7 +67,7 @@ class SettledCutTest extends ClusterFixture {
     cluster.settings = cluster.settings.with("budgetBytes", 1 << 16).with("snapshotMillis", 2_000);
     form(4);
     eventLoop.runFor(2 * SECOND);
-    clients.sendOver(4 * SECOND); // All before the death, so that the tail is worth lanes.
+    clients.sendEvenlyOver(5 * SECOND); // Bursts may leave too little after the cut for lanes.
     assertThat(eventLoop.runUntil(() -> oracle.snapshotNumber() > 0, 3 * SECOND)).isTrue();
     cluster.log.takeDown(Streams.CATALOG, 5 * SECOND);
     eventLoop.runFor(4 * SECOND);
