@@ -88,9 +88,6 @@ final class Bank {
   /** Why each try failed that had to be repeated. */
   final List<String> failures = new CopyOnWriteArrayList<>();
 
-  /** After this long without an answer, a try has failed. */
-  volatile Duration timeout = Duration.ofSeconds(10);
-
   /** The ports of the workers. */
   volatile List<Integer> ports;
 
@@ -199,7 +196,7 @@ final class Bank {
         int port = choices.get(routes.nextInt(choices.size()));
         HttpRequest request =
             HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1/batch"))
-                .timeout(timeout)
+                .timeout(Duration.ofSeconds(10))
                 .POST(HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(calls)))
                 .build();
         JsonNode answers = JSON.readTree(http.send(request, BodyHandlers.ofByteArray()).body());

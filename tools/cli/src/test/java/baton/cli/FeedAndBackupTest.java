@@ -335,6 +335,8 @@ class FeedAndBackupTest {
     dev.destroyForcibly().waitFor();
     start(data, "one", 0, "acceptReplayBefore=" + (forged + 1));
     assertThat(get("/v1/requests/forged").statusCode()).isEqualTo(200);
+    adds.add(adds.getLast()); // The forged request repeats its call.
+    assertThat(exportedState(data)).isEqualTo(serialState(Long.MAX_VALUE));
   }
 
   @Test

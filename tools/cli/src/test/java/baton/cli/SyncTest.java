@@ -379,13 +379,18 @@ class SyncTest {
   @Test
   void aUniqueValueMayChangeHands() throws Exception {
     try (DevProcess dev = new DevProcess(shop("$1"), data, QUICK)) {
-      commit(dev, "Shop", "pay", "ann", 1);
-      commit(dev, "Shop", "pay", "bob", 2);
+      swapUniqueValuesAfterASync(dev);
       syncOnce();
-      postgres.query("CREATE UNIQUE INDEX ON baton.\"Purse\" (abs(cents))");
-      postgres.query("ALTER TABLE baton.\"Purse\" ADD UNIQUE (cents), ALTER cents SET NOT NULL");
-      commit(dev, "Shop", "pay", "ann", 1);
-      commit(dev, "Shop", "pay", "bob", -1);
+    }
+
+    assertThat(postgres.query("SELECT * FROM baton.\"Purse\" ORDER BY key"))
+        .containsExactly("ann|-2", "bob|-1", "shop|3");
+  }
+
+  @Test
+  void thatStopsTheSyncRatherThanChangeATableThatRefersToIt() throws Exception {
+    try (DevProcess dev = new DevProcess(shop("$1"), data, QUICK)) {
+      swapUniqueValuesAfterASync(dev);
       postgres.query(
           """
           CREATE TABLE baton.mine (cents bigint REFERENCES baton."Purse" (cents) ON UPDATE CASCADE ON DELETE CASCADE);
@@ -402,6 +407,16 @@ class SyncTest {
 
     assertThat(postgres.query("SELECT * FROM baton.\"Purse\" ORDER BY key"))
         .containsExactly("ann|-2", "bob|-1", "shop|3");
+  }
+
+  private void swapUniqueValuesAfterASync(DevProcess dev) throws Exception {
+    commit(dev, "Shop", "pay", "ann", 1);
+    commit(dev, "Shop", "pay", "bob", 2);
+    syncOnce();
+    postgres.query("CREATE UNIQUE INDEX ON baton.\"Purse\" (abs(cents))");
+    postgres.query("ALTER TABLE baton.\"Purse\" ADD UNIQUE (cents), ALTER cents SET NOT NULL");
+    commit(dev, "Shop", "pay", "ann", 1);
+    commit(dev, "Shop", "pay", "bob", -1);
   }
 
   /** A transaction that has its snapshot, and has yet to touch a table of entities. */

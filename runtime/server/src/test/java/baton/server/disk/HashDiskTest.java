@@ -570,6 +570,29 @@ class HashDiskTest {
   }
 
   @Test
+  void aCancelledScanVisitsNothingMoreAndHarmsNoOther() throws IOException {
+    List<Change> all =
+        IntStream.range(0, 10_000).mapToObj(i -> new Change(key(0, i), key(0, i))).toList();
+    try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
+      disk.write(all);
+      List<ByteBuffer> visited = new ArrayList<>();
+      Consumer<Change> visitor = it -> visited.add(ByteBuffer.wrap(it.key()));
+      Disk.Scan cancelled = disk.scan(BitSet.valueOf(new long[] {1}));
+      Disk.Scan other = disk.scan(BitSet.valueOf(new long[] {1}));
+      assertThat(cancelled.advance(_ -> {})).isTrue();
+      assertThat(other.advance(visitor)).isTrue();
+
+      cancelled.cancel();
+
+      assertThat(cancelled.advance(visitor)).isFalse();
+      while (other.advance(visitor)) {}
+      assertThat(visited).hasSameSizeAs(all).doesNotHaveDuplicates();
+      IntStream.range(0, 15).forEach(_ -> disk.write(all));
+      assertThat(files()).hasSizeLessThan(16);
+    }
+  }
+
+  @Test
   void scansThatWaitHoldNoSpaceAndStillVisitEachUnchangedKeyOnce() throws IOException {
     List<Change> all =
         IntStream.range(0, 14_000).mapToObj(i -> new Change(key(0, i), key(0, i))).toList();

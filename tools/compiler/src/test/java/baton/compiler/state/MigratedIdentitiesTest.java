@@ -199,6 +199,7 @@ class MigratedIdentitiesTest {
 
     source = source.replace("isCheap = false", "isCheap = price < 30");
     assertThat(deploy(1)).isEmpty();
+    assertThat(deploys.read("cents", "[\"pro\"]")).isEqualTo("25");
   }
 
   @ParameterizedTest
