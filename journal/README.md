@@ -48,6 +48,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [590. One digest, and a way past a replay that differs](590-one-digest-and-a-way-on.md)
 - [620. Values from before a migration](620-old-values.md)
 - [700. What a review cannot see in code](700-what-a-review-cannot-see-in-code.md)
+- [710. Cohorts that dispute their objects go to one host](710-disputed-cohorts.md)
 
 ## Decisions of 0.4.0
 
