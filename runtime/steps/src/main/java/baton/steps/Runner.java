@@ -95,6 +95,14 @@ public interface Runner {
     return ByteSlice.of(encode(entity));
   }
 
+  /**
+   * The same for an entity that has not changed since it was encoded as those bytes. If this runner
+   * has just done that, it mostly needs no second walk.
+   */
+  default ByteSlice canonicalForm(byte[] encoded, Entity entity) {
+    return canonicalForm(entity);
+  }
+
   /** The same for a stored entity. Not during a visit. */
   default ByteSlice canonicalForm(EntityType type, String key, byte[] state) {
     return canonicalForm(decode(type, key, state));

@@ -4,6 +4,7 @@ import baton.abi.EntityType;
 import baton.engine.batch.OutcomeDigest;
 import baton.engine.batch.WriteDigest;
 import baton.steps.Runner;
+import baton.steps.bytes.ByteSlice;
 
 /**
  * What some consecutive calls did to one entity, as a term of their batch's digest: the hash of the
@@ -84,10 +85,11 @@ public final class EntityChange {
         : OutcomeDigest.ofEntity(type, key, runner.canonicalForm(type, key, stored));
   }
 
-  void end(Runner runner) {
+  /** If {@code encodes}, the slot also gets its stored form, and one walk mostly serves both. */
+  void end(Runner runner, boolean encodes) {
     digest -= hashOf(runner, kind, type, key, before);
     holdsListView |= before != null && before != ValueSlot.ABSENT && metListView(runner);
-    long after = presentHash(runner);
+    long after = presentHash(runner, encodes ? slot.encode(runner) : null);
     digest += after;
     slot.hash = new Hash(kind, after, slot.entity != null && metListView(runner));
     holdsListView |= slot.hash.holdsListView();
@@ -100,12 +102,16 @@ public final class EntityChange {
     return kind == WriteDigest.OF_TERMS && runner.lastHashMetListView();
   }
 
-  private long presentHash(Runner runner) {
+  private long presentHash(Runner runner, byte[] encoded) {
     if (slot.entity == null) {
       return 0;
+    } else if (kind == WriteDigest.OF_TERMS) {
+      return runner.contentHash(WriteDigest.seedOf(type, key), slot.entity);
     }
-    return kind == WriteDigest.OF_TERMS
-        ? runner.contentHash(WriteDigest.seedOf(type, key), slot.entity)
-        : OutcomeDigest.ofEntity(type, key, runner.canonicalForm(slot.entity));
+    ByteSlice form =
+        encoded == null
+            ? runner.canonicalForm(slot.entity)
+            : runner.canonicalForm(encoded, slot.entity);
+    return OutcomeDigest.ofEntity(type, key, form);
   }
 }

@@ -152,9 +152,19 @@ public final class StepExecutor {
    * kept nor undone.
    */
   public void endChange(ValueSlot slot) {
+    endChange(slot, false);
+  }
+
+  /** Does {@link #endChange} and {@link #encode}, for little more than one of them costs. */
+  public byte[] endChangeAndEncode(ValueSlot slot) {
+    endChange(slot, true);
+    return encode(slot);
+  }
+
+  private void endChange(ValueSlot slot, boolean encodes) {
     if (slot.change != null) {
       try {
-        slot.change.end(runner);
+        slot.change.end(runner, encodes);
       } catch (RuntimeException failure) {
         throw new VisitFailure(slot, failure);
       }

@@ -8,6 +8,7 @@ import baton.abi.journal.MarkWord;
 import baton.steps.bytes.ByteWriter;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 
 /**
  * Writes values, keeping the sharing among them, and measures them by {@link Sizes} as it goes.
@@ -53,6 +54,10 @@ public final class ValueWriter {
   private boolean omitsNames;
   private boolean isForStorage;
   private boolean isCanonical;
+
+  /** Whether something has been written that a canonical form may have otherwise. */
+  private boolean mayDifferFromCanonical;
+
   private ObjectVisitor walk;
 
   /** Strings and objects with an identity are numbered in the order that they are first written. */
@@ -81,6 +86,7 @@ public final class ValueWriter {
     omitsNames = false;
     isForStorage = false;
     isCanonical = false;
+    mayDifferFromCanonical = false;
     nextNumber = 0;
     lastStringNumber = BackReferences.NEW;
     depth = 0;
@@ -145,14 +151,27 @@ public final class ValueWriter {
   public ValueWriter canonically() {
     stored = true;
     isCanonical = true;
-    omitsNames = true;
     recentStrings.clear();
     return this;
   }
 
-  /** See {@link #canonically}. */
+  /** See {@link #canonically}. Whoever asks is taken to write the two forms differently. */
   public boolean isCanonical() {
+    mayDifferFromCanonical = true;
     return isCanonical;
+  }
+
+  /** Whether to write something that a canonical form leaves out, if the value has it. */
+  public boolean addsToCanonical(BooleanSupplier hasIt) {
+    return !isCanonical && hasIt.getAsBoolean() && !isCanonical();
+  }
+
+  /**
+   * Whether what has been written {@linkplain #forStorage for storage} is byte for byte its
+   * canonical form too, as it is for most entities.
+   */
+  public boolean isAlsoCanonical() {
+    return isForStorage && !mayDifferFromCanonical;
   }
 
   /** Writes an entity's stored form, straight after {@link #begin}. */
@@ -368,7 +387,7 @@ public final class ValueWriter {
       writeUnknown(value);
     } else if (!codec.hasIdentity) {
       writeWithoutIdentity(codec, value);
-    } else if (isCanonical && isEmptyArray(value)) {
+    } else if (isEmptyArray(value) && isCanonical()) {
       writeWhole(codec, value);
     } else if (walk.meet(value, holder)) {
       writeOnce(codec, value);
@@ -416,11 +435,11 @@ public final class ValueWriter {
       return;
     }
     nextNumber++;
-    if (codec.mayLackIdentity && !omitsNames && LostIdentities.includes(value)) {
+    if (codec.mayLackIdentity && LostIdentities.includes(value) && writesNames()) {
       bytes.writeByte(Tags.LOST_IDENTITY);
       countHeap(LostIdentities.HEAP_BYTES);
     }
-    if (frozen && !omitsNames) {
+    if (frozen && writesNames()) {
       bytes.writeByte(Tags.FROZEN);
       long alias = Aliases.of(value, mark);
       if (alias != mark) {
@@ -429,6 +448,10 @@ public final class ValueWriter {
       bytes.writeLong(mark);
     }
     writeWhole(codec, value);
+  }
+
+  private boolean writesNames() {
+    return !isCanonical() && !omitsNames;
   }
 
   private int numberOf(Object value, long mark) {

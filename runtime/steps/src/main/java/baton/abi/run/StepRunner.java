@@ -352,6 +352,15 @@ final class StepRunner implements Runner {
   }
 
   @Override
+  public ByteSlice canonicalForm(byte[] encoded, Entity entity) {
+    if (!execution.values.isKnownCanonical(encoded)) {
+      return canonicalForm(entity);
+    }
+    assert Arrays.equals(encoded, canonicalForm(entity).toArray()) : entity + " has two forms";
+    return ByteSlice.of(encoded);
+  }
+
+  @Override
   public ByteSlice canonicalForm(EntityType type, String key, byte[] state) {
     execution.meter.begin(Limits.DEFAULT);
     return canonicalForm(decode(type, key, state, null));

@@ -268,7 +268,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Container, Clonea
     NodeCodec.write(out, this);
     out.countHeap(Sizes.HEAP_BYTES_FOR_A_TABLE);
     boolean storesHashes =
-        !out.isCanonical() && !table.allMatch(link -> TableKeys.isSimple(link.key));
+        out.addsToCanonical(() -> !table.allMatch(link -> TableKeys.isSimple(link.key)));
     out.uncounted().writeBoolean(storesHashes);
     if (storesHashes) {
       out.uncounted().writeInt(staleBuild != null ? staleBuild : out.build());

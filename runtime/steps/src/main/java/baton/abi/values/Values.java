@@ -44,6 +44,9 @@ public final class Values {
 
   private static final int BOUND_BYTES_PER_TICK = 4;
 
+  /** A worker has dozens of runners, and none may keep a large value in memory. */
+  private static final int LARGEST_KEPT_FORM_BYTES = 64 << 10;
+
   public final Borrows borrows;
 
   final MovableArguments movable = new MovableArguments();
@@ -70,6 +73,7 @@ public final class Values {
   private SizeAccounting accounting;
   private ValueTransfer transfer;
   private long lastHeapBytes;
+  private byte[] lastCanonicalEncoding;
   private KindCensus census;
 
   /** Whether the state that was last decoded needed a migration. */
@@ -361,8 +365,15 @@ public final class Values {
         .writeState(entity);
     lastHeapBytes = stateWriter.heapBytes();
     byte[] stored = stateBytes.toByteArray();
+    boolean isKept = stateWriter.isAlsoCanonical() && stored.length <= LARGEST_KEPT_FORM_BYTES;
+    lastCanonicalEncoding = isKept ? stored : null;
     stateWriter.end();
     return stored;
+  }
+
+  /** False unless {@link #encode} has just returned that very array, and it is canonical too. */
+  public boolean isKnownCanonical(byte[] stored) {
+    return stored == lastCanonicalEncoding;
   }
 
   /** See {@link ValueWriter#canonically}. The bytes last until the next state is written. */

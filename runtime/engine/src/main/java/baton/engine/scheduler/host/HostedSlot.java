@@ -83,8 +83,9 @@ final class HostedSlot extends ValueSlot {
     if (unsavedEpoch == SAVED) {
       return null;
     }
-    executor.endChange(this); // It may leave, or lose its decoded form, in the middle of a batch.
-    WrittenVersion version = new WrittenVersion(written, unsavedEpoch, executor.encode(this));
+    // It may leave, or lose its decoded form, in the middle of a batch.
+    byte[] stored = executor.endChangeAndEncode(this);
+    WrittenVersion version = new WrittenVersion(written, unsavedEpoch, stored);
     unsavedEpoch = SAVED;
     return version;
   }

@@ -265,7 +265,7 @@ public final class Visits {
             ? new EntityChange(copy, context.first().writeDigest())
             : null;
     copy.keepWrites();
-    executor.endChange(copy);
+    var _ = executor.endChangeAndEncode(copy);
     return change == null ? 0 : change.digest();
   }
 
