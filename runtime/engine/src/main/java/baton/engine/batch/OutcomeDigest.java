@@ -39,10 +39,14 @@ public final class OutcomeDigest {
   /**
    * Of what a reply means: whether it committed, and its result or its error's type. That leaves
    * out an error's message and a result's description, which are only its wording.
+   *
+   * @param whole what {@link #of} gave for the same reply. Most results are all meaning
    */
-  public static long ofMeaning(long position, boolean hasCommitted, byte[] body) {
+  public static long ofMeaning(long position, boolean hasCommitted, byte[] body, long whole) {
     int length = hasCommitted ? ResultDetails.resultLength(body) : Errors.typeLength(body);
-    return hash(position << 1 | (hasCommitted ? 1 : 0), new ByteSlice(body, 0, length).reader());
+    return hasCommitted && length == body.length
+        ? whole
+        : hash(position << 1 | (hasCommitted ? 1 : 0), new ByteSlice(body, 0, length).reader());
   }
 
   /** Of one version of an entity. That of an entity which does not exist is zero. */

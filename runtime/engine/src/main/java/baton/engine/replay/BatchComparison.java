@@ -60,7 +60,8 @@ final class BatchComparison {
     if (logged.note() != null) {
       first = logged.note().ofBatch();
       replayed =
-          replayed.plusReply(own, OutcomeDigest.ofMeaning(logged.position(), hasCommitted, body));
+          replayed.plusReply(
+              own, OutcomeDigest.ofMeaning(logged.position(), hasCommitted, body, own));
       if (logged.note().mark() != (byte) own) {
         name(differingIds, logged.call().requestId());
       }

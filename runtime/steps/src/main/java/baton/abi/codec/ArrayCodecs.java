@@ -49,11 +49,18 @@ final class ArrayCodecs {
     }
 
     /** Brings the strings into the processor's cache, with their misses overlapped. */
+    @SuppressWarnings("ReferenceEquality") // Equal strings that are two objects miss twice.
     private static int prefetch(Object[] elements, int from, int to) {
       int sum = 0;
       if (elements instanceof String[] strings) {
+        String last = null;
         for (int i = from; i < to; i++) {
-          sum += strings[i] == null ? 0 : strings[i].length();
+          String text = strings[i];
+          // The fewer instructions lie between two misses, the more of them overlap.
+          if (text != last && text != null) {
+            sum += text.length();
+            last = text;
+          }
         }
       }
       return sum;

@@ -311,6 +311,9 @@ class ContentHashTest {
       assertThat(change.digest()).as("%s at %d", slot, position).isEqualTo(lastHash - before);
       if (stored != ValueSlot.ABSENT) {
         byte[] bytes = judge.canonicalForm(slot.type, slot.key, stored).toArray();
+        assertThat(judge.canonicalForm(judge.encode(slot.entity), slot.entity).toArray())
+            .as("the canonical form that comes of encoding %s at %d", slot, position)
+            .isEqualTo(bytes);
         List<Object> form = List.of(slot.name(), ByteBuffer.wrap(bytes));
         assertThat(hashesOfForms.computeIfAbsent(form, _ -> lastHash)).isEqualTo(lastHash);
         assertThat(formsOfHashes.computeIfAbsent(lastHash, _ -> form)).isEqualTo(form);

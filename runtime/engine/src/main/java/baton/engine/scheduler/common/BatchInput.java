@@ -59,7 +59,8 @@ public final class BatchInput {
       }
       marks.writeByte((byte) own);
       digests =
-          digests.plusReply(own, OutcomeDigest.ofMeaning(reply.position(), hasCommitted, body));
+          digests.plusReply(
+              own, OutcomeDigest.ofMeaning(reply.position(), hasCommitted, body, own));
     }
   }
 

@@ -2,10 +2,10 @@ package baton.engine.scheduler.host;
 
 import baton.engine.batch.WriteDigest;
 import baton.engine.run.EntityChange;
-import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.engine.scheduler.common.BatchInput;
+import baton.engine.scheduler.common.SlotList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,8 +16,8 @@ final class HostedWrites {
   /** The residents whose changes may not have ended. The encoder ends those of luggage. */
   private final List<HostedSlot> residents = new ArrayList<>();
 
-  /** The names of the entities that the digest leaves out, or null if there are none. */
-  private SlotTable<ValueSlot> undigested;
+  /** The names of the entities that the digest leaves out, which are of few classes. */
+  private final SlotList<ValueSlot> undigested = new SlotList<>();
 
   /** Call it before the write is kept. */
   void beginChange(HostedSlot slot, WriteDigest kind) {
@@ -29,8 +29,9 @@ final class HostedWrites {
 
   /** It holds for the whole batch, even for earlier calls that had the entity as luggage. */
   void leaveOut(HostedSlot slot) {
-    undigested = undigested == null ? new SlotTable<>() : undigested;
-    var _ = undigested.findOrAdd(slot.type, slot.key, ValueSlot::new);
+    if (undigested.find(slot.type, slot.key) == null) {
+      undigested.add(new ValueSlot(slot.type, slot.key));
+    }
   }
 
   /** Call it before the host runs a call of any other batch. */
@@ -42,12 +43,10 @@ final class HostedWrites {
   /** Call it once the luggage has gone home. */
   void addTo(BatchInput input) {
     for (EntityChange change : changes) {
-      if (undigested == null || undigested.find(change.type(), change.key()) == null) {
+      if (undigested.find(change.type(), change.key()) == null) {
         input.addWrites(change.digest());
       }
     }
-    if (undigested != null) {
-      undigested.inOrder().forEach(name -> input.addUndigested(name.type, name.key));
-    }
+    undigested.inOrder().forEach(name -> input.addUndigested(name.type, name.key));
   }
 }

@@ -22,6 +22,9 @@ import java.util.List;
 final class JoinAssembler {
   private static final byte[] NO_LUGGAGE = {};
 
+  /** The table shrinks no further than this, or it would be rebuilt in every delivery. */
+  private static final int USUAL_COUNT = 1_024;
+
   /** They are not reused, since a new one costs less than one that has left the cache. */
   private static final class Parts {
     /** A copy, since a view would keep a whole peer message in memory while an owner is slow. */
@@ -38,7 +41,7 @@ final class JoinAssembler {
   }
 
   private final ActorCodec codec;
-  private final Long2ObjectOpenHashMap<Parts> byAge = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Parts> byAge = new Long2ObjectOpenHashMap<>(USUAL_COUNT);
 
   JoinAssembler(ActorCodec codec) {
     this.codec = codec;

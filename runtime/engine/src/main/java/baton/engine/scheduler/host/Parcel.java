@@ -161,7 +161,10 @@ public final class Parcel {
 
   private void open(Loan loan) {
     require(loan.handle() != Loan.PEEKED, "luggage has been lent", loan.key());
-    luggage.add(new HostedSlot(loan.type(), loan.key())).fill(loan, HostedSlot.Access.LUGGAGE);
+    // What a request makes mostly has its ID for a key. One string is hashed and fetched once.
+    String key =
+        firstKey != null && firstKey.key().equals(loan.key()) ? firstKey.key() : loan.key();
+    luggage.add(new HostedSlot(loan.type(), key)).fill(loan, HostedSlot.Access.LUGGAGE);
   }
 
   /** The slot may be null. */
