@@ -2,12 +2,14 @@ package baton.server.memory;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryUsage;
 import java.time.Duration;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import javax.management.JMException;
 import javax.management.ObjectName;
 
@@ -24,49 +26,77 @@ public final class HeapWarmer {
   /** Under load, eden fills faster than it can be touched, so it needs a long start. */
   private static final int EDEN_TIMES_USED = 4;
 
+  /** The survivor spaces are used only within pauses, so they are ready before eden is full. */
+  private static final int EDEN_BYTES_FOR_A_SURVIVING_BYTE = 4;
+
+  private static final long MAX_SURVIVING_BYTES = 256 << 20;
+
   private HeapWarmer() {}
 
   /** Does nothing for a small heap, or another collector than the parallel one. */
   public static void start() {
-    for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
-      switch (pool.getName()) {
-        case "PS Old Gen" -> start(pool, "ParOldGen", 1);
-        case "PS Eden Space" -> start(pool, "eden space", EDEN_TIMES_USED);
-        default -> {}
-      }
+    Map<String, MemoryPoolMXBean> pools =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .collect(Collectors.toMap(MemoryPoolMXBean::getName, pool -> pool));
+    if (pools.get("PS Old Gen") instanceof MemoryPoolMXBean old && isLarge(old)) {
+      newThread()
+          .start(() -> keepAhead(layout(), "ParOldGen", old, () -> usedBytesOf(old) + AHEAD_BYTES));
+    }
+    if (pools.get("PS Eden Space") instanceof MemoryPoolMXBean eden && isLarge(eden)) {
+      newThread().start(() -> warmYoungGeneration(eden, pools.get("PS Survivor Space")));
     }
   }
 
-  private static void start(MemoryPoolMXBean pool, String space, int timesUsed) {
-    if (pool.getUsage().getMax() >= MIN_POOL_BYTES) {
-      Thread.ofPlatform()
-          .name("warmer")
-          .daemon()
-          .start(() -> startOf(space).ifPresent(address -> keepAhead(pool, address, timesUsed)));
-    }
+  private static void warmYoungGeneration(MemoryPoolMXBean eden, MemoryPoolMXBean survivors) {
+    String layout = layout(); // Read once, since each collection swaps the two spaces' names.
+    LongSupplier survivingBytes =
+        () -> Math.min(usedBytesOf(eden) / EDEN_BYTES_FOR_A_SURVIVING_BYTE, MAX_SURVIVING_BYTES);
+    newThread().start(() -> keepAhead(layout, "from +space", survivors, survivingBytes));
+    newThread().start(() -> keepAhead(layout, "to +space", survivors, survivingBytes));
+    keepAhead(layout, "eden space", eden, () -> EDEN_TIMES_USED * usedBytesOf(eden) + AHEAD_BYTES);
   }
 
-  private static OptionalLong startOf(String space) {
+  private static boolean isLarge(MemoryPoolMXBean pool) {
+    return pool.getUsage().getMax() >= MIN_POOL_BYTES;
+  }
+
+  private static long usedBytesOf(MemoryPoolMXBean pool) {
+    return pool.getUsage().getUsed();
+  }
+
+  private static Thread.Builder newThread() {
+    return Thread.ofPlatform().name("warmer").daemon();
+  }
+
+  /** Empty if this JVM does not tell. */
+  private static String layout() {
     try {
       ObjectName commands = new ObjectName("com.sun.management:type=DiagnosticCommand");
-      Object info =
-          ManagementFactory.getPlatformMBeanServer().invoke(commands, "gcHeapInfo", null, null);
-      Matcher start =
-          Pattern.compile(space + "[^\\[]*\\[0x(\\p{XDigit}+)").matcher(info.toString());
-      return start.find()
-          ? OptionalLong.of(Long.parseUnsignedLong(start.group(1), 16))
-          : OptionalLong.empty();
+      return ManagementFactory.getPlatformMBeanServer()
+          .invoke(commands, "gcHeapInfo", null, null)
+          .toString();
     } catch (JMException otherJvm) {
-      return OptionalLong.empty();
+      return "";
     }
   }
 
-  private static void keepAhead(MemoryPoolMXBean pool, long startAddress, int timesUsed) {
+  private static OptionalLong startOf(String layout, String space) {
+    Matcher start = Pattern.compile(space + "[^\\[]*\\[0x(\\p{XDigit}+)").matcher(layout);
+    return start.find()
+        ? OptionalLong.of(Long.parseUnsignedLong(start.group(1), 16))
+        : OptionalLong.empty();
+  }
+
+  private static void keepAhead(
+      String layout, String space, MemoryPoolMXBean pool, LongSupplier wantedBytes) {
+    startOf(layout, space).ifPresent(address -> keepAhead(address, pool, wantedBytes));
+  }
+
+  private static void keepAhead(long address, MemoryPoolMXBean pool, LongSupplier wantedBytes) {
     for (long warmBytes = 0; ; LockSupport.parkNanos(PERIOD.toNanos())) {
-      MemoryUsage usage = pool.getUsage();
-      long goalBytes = Math.min(timesUsed * usage.getUsed() + AHEAD_BYTES, usage.getCommitted());
+      long goalBytes = Math.min(wantedBytes.getAsLong(), pool.getUsage().getCommitted());
       for (; warmBytes + HugePages.PAGE_BYTES <= goalBytes; warmBytes += HugePages.PAGE_BYTES) {
-        if (!Madvise.POPULATE_FOR_WRITING.give(startAddress + warmBytes, HugePages.PAGE_BYTES)) {
+        if (!Madvise.POPULATE_FOR_WRITING.give(address + warmBytes, HugePages.PAGE_BYTES)) {
           return;
         }
       }

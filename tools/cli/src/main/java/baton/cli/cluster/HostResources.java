@@ -72,6 +72,7 @@ record HostResources(int cores, long memoryMegabytes) {
   /**
    * One worker's pause holds up all who need its objects, so collections must be rare. Left to
    * itself the JVM keeps the young generation small, and grows the old one by collecting all of it.
+   * Only where collections come often does a snapshot's work outlive two of them.
    */
   private static List<String> steadyHeap(int megabytes) {
     return List.of(
@@ -80,7 +81,7 @@ record HostResources(int cores, long memoryMegabytes) {
         "-Xmn" + Math.min(megabytes / 2, MAX_YOUNG_MEGABYTES) + "m",
         "-XX:-UseAdaptiveSizePolicy",
         "-XX:SurvivorRatio=14",
-        "-XX:MaxTenuringThreshold=2");
+        "-XX:MaxTenuringThreshold=" + (megabytes / 2 < MAX_YOUNG_MEGABYTES ? 2 : 1));
   }
 
   List<String> workerFlags(int workerCount) {
