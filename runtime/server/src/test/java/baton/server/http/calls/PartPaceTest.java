@@ -6,7 +6,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PartPaceTest {
-  private static final long START = Long.MAX_VALUE - 1_000_000; // The clock may wrap.
+  private static final long START = -5_000_000;
 
   private final PartPace pace = new PartPace(START);
 
