@@ -14,7 +14,7 @@ import org.junit.jupiter.api.condition.OS;
 class ThreadPriorityTest {
   /** The system's own command tells what this process is allowed. */
   @Test
-  void itRaisesOnlyItsOwnThreadAndOnlyIfThatIsAllowed() throws Exception {
+  void itRaisesOnlyItsOwnThreadAndTheCollectorsAndOnlyIfThatIsAllowed() throws Exception {
     int before = niceness();
     Process command =
         new ProcessBuilder("nice", "-n", "-" + ThreadPriority.RAISED_STEPS, "nice").start();
@@ -30,11 +30,21 @@ class ThreadPriorityTest {
 
     assertThat(raised.get()).isEqualTo(allowed);
     assertThat(niceness()).isEqualTo(before);
+    System.gc(); // It starts the collector's other threads.
+    int[] collectors = ThreadPriority.collectorThreads().toArray();
+    assertThat(collectors).isNotEmpty();
+    for (int thread : collectors) {
+      assertThat(nicenessOf("self/task/" + thread)).isEqualTo(allowed);
+    }
+  }
+
+  private static int niceness() throws IOException {
+    return nicenessOf("thread-self");
   }
 
   /** It is the seventeenth field after the thread's name. */
-  private static int niceness() throws IOException {
-    String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+  private static int nicenessOf(String thread) throws IOException {
+    String stat = Files.readString(Path.of("/proc", thread, "stat"));
     return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
   }
 }
