@@ -263,7 +263,7 @@ public final class LogNode {
     Watches.repeated(
         "controller-changes", TAKEOVER_POLL_MILLIS, () -> fenceSilentPredecessor(kafka, changes));
     Watches.repeated(
-        "single-syncs", SingleSyncLog.POLL_MILLIS, () -> SingleSyncLog.installIn(kafka.logs()));
+        "single-syncs", SingleSyncLog.POLL_MILLIS, () -> SingleSyncLog.installIn(kafka.logs(), kafka::wakeFollowers));
     Watches.repeated("first-sync", FIRST_SYNC_POLL_MILLIS, () -> noteFirstSync(kafka));
     Watches.repeated("pin", FIRST_SYNC_POLL_MILLIS, () -> pin.moveTo(ownHoldings().topicIds()));
     Watches.repeated("missed-peers", NOTE_MILLIS, admission::watchMissedPeers);

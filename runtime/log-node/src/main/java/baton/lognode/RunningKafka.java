@@ -9,6 +9,14 @@ import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
 import baton.server.output.ProcessOutput;
 import java.io.IOException;
+import baton.engine.cluster.port.Streams;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import kafka.server.ReplicaManager;
+import org.apache.kafka.server.purgatory.TopicPartitionOperationKey;
+
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
@@ -60,6 +68,10 @@ import scala.jdk.javaapi.OptionConverters;
 final class RunningKafka {
   private static final Duration LONGEST_STOP = Duration.ofSeconds(20);
   private static final Duration STALE_METADATA = Duration.ofSeconds(2);
+
+  /** It may drop a task, since Kafka wakes the followers too, after the sync. */
+  private final Executor waker =
+      new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(Streams.COUNT), Thread.ofPlatform().name("follower-waker").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
 
   private final KafkaRaftServer server;
   private final BrokerServer broker;
@@ -150,6 +162,18 @@ final class RunningKafka {
   Set<UnifiedLog> logs() {
     LogManager logs = broker.logManager();
     return logs == null ? Set.of() : logs.allLogs();
+  }
+
+  /**
+   * Does not block. If this node leads that stream, answers the fetches that wait for its records.
+   * Another thread does that, since a fetch may need a lock that the caller holds.
+   */
+  void wakeFollowers(TopicPartition stream) {
+    ReplicaManager replicas = broker.replicaManager();
+    if (replicas.onlinePartition(stream).exists(Partition::isLeader)) {
+      var key = new TopicPartitionOperationKey(stream);
+      waker.execute(() -> replicas.delayedFetchPurgatory().checkAndComplete(key));
+    }
   }
 
   /** Empty until the broker has opened that spool. */

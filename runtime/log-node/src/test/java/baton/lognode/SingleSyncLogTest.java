@@ -35,7 +35,7 @@ class SingleSyncLogTest {
     scheduler.startup();
     try (UnifiedLog log = open(replica, scheduler)) {
       append(log);
-      SingleSyncLog.installIn(Set.of(log));
+      SingleSyncLog.installIn(Set.of(log), _ -> {});
       assertThat(RunningKafka.opened(UnifiedLog.class, "localLog").get(log))
           .isInstanceOf(SingleSyncLog.class);
 
