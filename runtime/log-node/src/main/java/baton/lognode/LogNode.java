@@ -33,6 +33,8 @@ import baton.server.kafka.status.SpoolRequest;
 import baton.server.kafka.status.StatusServer;
 import baton.server.kafka.status.StreamId;
 import baton.server.net.PeerTls;
+import baton.server.timing.DelayReporter;
+import baton.server.timing.PauseMeter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,7 +85,8 @@ public final class LogNode {
   private final Admission admission;
   private final OwnSpools spools;
   private final DiskProbe disk = new DiskProbe();
-  private final SelfFencer fencer = new SelfFencer(disk, this::healthOfPeers);
+  private final PauseMeter pauses = new PauseMeter(new DelayReporter(Long.MAX_VALUE));
+  private final SelfFencer fencer = new SelfFencer(disk, pauses::pausedNanos, this::healthOfPeers);
   private volatile Optional<RunningKafka> started = Optional.empty();
   private volatile boolean running;
   private volatile boolean serving;
@@ -258,12 +261,15 @@ public final class LogNode {
 
   private void watch(RunningKafka kafka) {
     Watches.vital("disk-probe", () -> disk.run(folder.resolve("baton-probe")));
+    pauses.start(() -> !stopping);
     Watches.repeated("self-fencer", SlowDiskPolicy.TICK_MILLIS, () -> fencer.tick(kafka));
     ControllerChangeDetector changes = new ControllerChangeDetector(settings.self());
     Watches.repeated(
         "controller-changes", TAKEOVER_POLL_MILLIS, () -> fenceSilentPredecessor(kafka, changes));
     Watches.repeated(
-        "single-syncs", SingleSyncLog.POLL_MILLIS, () -> SingleSyncLog.installIn(kafka.logs(), kafka::wakeFollowers));
+        "single-syncs",
+        SingleSyncLog.POLL_MILLIS,
+        () -> SingleSyncLog.installIn(kafka.logs(), kafka::wakeFollowers));
     Watches.repeated("first-sync", FIRST_SYNC_POLL_MILLIS, () -> noteFirstSync(kafka));
     Watches.repeated("pin", FIRST_SYNC_POLL_MILLIS, () -> pin.moveTo(ownHoldings().topicIds()));
     Watches.repeated("missed-peers", NOTE_MILLIS, admission::watchMissedPeers);

@@ -1,5 +1,6 @@
 package baton.lognode;
 
+import baton.engine.cluster.port.Streams;
 import baton.lognode.folder.Salvage;
 import baton.server.kafka.MonotonicTime;
 import baton.server.kafka.ResponseLimit;
@@ -9,14 +10,6 @@ import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
 import baton.server.output.ProcessOutput;
 import java.io.IOException;
-import baton.engine.cluster.port.Streams;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import kafka.server.ReplicaManager;
-import org.apache.kafka.server.purgatory.TopicPartitionOperationKey;
-
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,7 +20,11 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.IntFunction;
@@ -37,6 +34,7 @@ import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
+import kafka.server.ReplicaManager;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -55,6 +53,7 @@ import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.raft.LeaderAndEpoch;
 import org.apache.kafka.raft.RaftClient;
 import org.apache.kafka.server.BrokerLifecycleManager;
+import org.apache.kafka.server.purgatory.TopicPartitionOperationKey;
 import org.apache.kafka.storage.internals.log.LogManager;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -71,7 +70,14 @@ final class RunningKafka {
 
   /** It may drop a task, since Kafka wakes the followers too, after the sync. */
   private final Executor waker =
-      new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(Streams.COUNT), Thread.ofPlatform().name("follower-waker").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(Streams.COUNT),
+          Thread.ofPlatform().name("follower-waker").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   private final KafkaRaftServer server;
   private final BrokerServer broker;

@@ -2,6 +2,7 @@ package baton.lognode;
 
 import baton.server.kafka.status.LogNodeHealth;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,30 +18,36 @@ final class SelfFencer {
   private static final int LATELY_TICKS = 4_000 / SlowDiskPolicy.TICK_MILLIS;
 
   private final DiskProbe disk;
+  private final LongSupplier pausedNanos;
+  private final Starvation starvation = new Starvation();
   private final Supplier<List<LogNodeHealth>> peers;
   private final SlowDiskPolicy policy = new SlowDiskPolicy();
   private boolean wasAside;
   private int ticksOutOfSync = LATELY_TICKS;
   private volatile boolean fit;
+  private volatile int starvedMillis;
 
-  SelfFencer(DiskProbe disk, Supplier<List<LogNodeHealth>> peers) {
+  SelfFencer(DiskProbe disk, LongSupplier pausedNanos, Supplier<List<LogNodeHealth>> peers) {
     this.disk = disk;
+    this.pausedNanos = pausedNanos;
     this.peers = peers;
   }
 
   LogNodeHealth health() {
-    return new LogNodeHealth(fit, disk.syncMillis());
+    return new LogNodeHealth(fit, Math.max(disk.syncMillis(), starvedMillis));
   }
 
   /** Call it every {@link SlowDiskPolicy#TICK_MILLIS}. */
   void tick(RunningKafka kafka) {
     int syncMillis = disk.syncMillis();
-    boolean aside = policy.tick(syncMillis, peers);
+    starvedMillis = starvation.tick(pausedNanos.getAsLong());
+    boolean aside = policy.tick(Math.max(syncMillis, starvedMillis), peers);
     if (aside != wasAside) {
       kafka.askToBeFenced(aside);
       LOG.warn(
-          "This disk takes {} ms for a write; the node {}",
+          "This disk takes {} ms for a write, and the process loses {} ms a second; the node {}",
           syncMillis,
+          starvedMillis,
           aside ? "stands aside while the others can do without it" : "takes part again");
       wasAside = aside;
     }

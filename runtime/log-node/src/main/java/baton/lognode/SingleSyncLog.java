@@ -17,8 +17,8 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * journal page 514.
  *
  * <p>Kafka wakes the followers only after the leader's sync, so a commit would take two in a row.
- * Here they are woken before it. Nothing commits sooner than it is synced: Kafka holds the replica's
- * lock during the sync, and needs that to raise the high watermark (journal page 681).
+ * Here they are woken before it. Nothing commits sooner than it is synced: Kafka holds the
+ * replica's lock during the sync, and needs that to raise the high watermark (journal page 681).
  */
 final class SingleSyncLog extends LocalLog {
   static final int POLL_MILLIS = 500;
@@ -44,7 +44,8 @@ final class SingleSyncLog extends LocalLog {
    *
    * @param beforeSync runs under the replica's lock, so it must not block
    */
-  static void installIn(Set<UnifiedLog> replicas, Consumer<TopicPartition> beforeSync) throws ReflectiveOperationException {
+  static void installIn(Set<UnifiedLog> replicas, Consumer<TopicPartition> beforeSync)
+      throws ReflectiveOperationException {
     Field files = RunningKafka.opened(UnifiedLog.class, "localLog");
     for (UnifiedLog replica : replicas) {
       if (files.get(replica) instanceof LocalLog kafkas && !(kafkas instanceof SingleSyncLog)) {

@@ -7,7 +7,8 @@ import java.util.function.Supplier;
 /**
  * Decides when a log node with a slow disk should stand aside, which means leaving Kafka's in-sync
  * replicas while it goes on copying. An append waits for every in-sync replica, and Kafka keeps one
- * in that set even if it takes a second for each write.
+ * in that set even if it takes a second for each write. {@link Starvation} counts as such a write
+ * does.
  *
  * <p>It affects only speed: Kafka still acknowledges nothing that is on fewer than two disks.
  */

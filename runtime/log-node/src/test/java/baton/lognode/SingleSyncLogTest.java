@@ -10,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.server.util.KafkaScheduler;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
@@ -23,8 +25,10 @@ import org.apache.kafka.storage.internals.log.ProducerStateManagerConfig;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SingleSyncLogTest {
   @TempDir Path folder;
 
@@ -54,6 +58,39 @@ class SingleSyncLogTest {
 
       log.truncateTo(3);
       assertThat(append(log)).contains(KafkaFolder.segmentsOf(replica).getLast().file());
+    } finally {
+      scheduler.shutdown();
+    }
+  }
+
+  /** Followers may then hold a record before the leader's disk does, but nothing may commit it. */
+  @Test
+  void aRecordCanBeFetchedDuringItsSyncAndCommittedOnlyAfterIt() throws Exception {
+    KafkaScheduler scheduler = new KafkaScheduler(1);
+    scheduler.startup();
+    try (UnifiedLog log = open(folder.resolve("baton-0"), scheduler)) {
+      var fetch = new FutureTask<>(() -> log.read(0, 1 << 20, FetchIsolation.LOG_END, true));
+      var commit =
+          new FutureTask<>(() -> log.maybeIncrementHighWatermark(log.logEndOffsetMetadata()));
+      Thread follower = new Thread(() -> List.of(fetch, commit).forEach(Runnable::run));
+      SingleSyncLog.installIn(
+          Set.of(log),
+          _ -> {
+            if (follower.getState() == Thread.State.NEW) {
+              follower.start();
+              while (follower.isAlive()
+                  && !(fetch.isDone() && follower.getState() == Thread.State.BLOCKED)) {
+                Thread.yield();
+              }
+              assertThat(log.highWatermark()).isZero();
+            }
+          });
+
+      append(log);
+
+      assertThat(follower.getState()).isNotEqualTo(Thread.State.NEW);
+      assertThat(fetch.get().records.sizeInBytes()).isPositive();
+      assertThat(commit.get()).isPresent();
     } finally {
       scheduler.shutdown();
     }

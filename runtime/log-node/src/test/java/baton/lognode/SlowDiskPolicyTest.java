@@ -1,7 +1,6 @@
 package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.LogNodeHealth;
 import java.util.List;
@@ -59,15 +58,6 @@ class SlowDiskPolicyTest {
     assertThat(ticksAside(100, SLOW)).isEqualTo(SlowDiskPolicy.NEEDED_TICKS - 1);
     peers = List.of(QUICK, QUICK);
     assertThat(ticksAside(1, SLOW)).isOne();
-  }
-
-  /** In docs/known-issues.md. A starved processor slows the probe's writes, but not by enough. */
-  @Test
-  void knownIssueANodeThatIsTwentyTimesSlowerThanItsPeersStaysIfItsDiskIsNotSlow() {
-    int asideTicks = ticksAside(SlowDiskPolicy.QUICK_TICKS, 20 * QUICK.syncMillis());
-
-    assertThatThrownBy(() -> assertThat(asideTicks).isPositive())
-        .isInstanceOf(AssertionError.class);
   }
 
   private int ticksAside(int ticks, int syncMillis) {

@@ -98,6 +98,12 @@ final class EngineThread {
     }
   }
 
+  /** Likewise, and ends the thread's rest. It is for rare events that many replies wait for. */
+  void postAndWake(Consumer<Worker> event) {
+    post(event);
+    LockSupport.unpark(thread);
+  }
+
   /** Only on the engine thread. */
   void restAfterFlush(long nanos) {
     restNanos = nanos;

@@ -2,6 +2,7 @@ package baton.server.worker;
 
 import baton.abi.values.RunnerThread;
 import baton.engine.batch.RequestAnswer;
+import baton.engine.cluster.Worker;
 import baton.engine.cluster.port.CodecThread;
 import baton.engine.cluster.port.CrashMarkers;
 import baton.engine.cluster.port.DelayKind;
@@ -30,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,7 +121,7 @@ final class JvmPlatform implements Platform {
 
   @Override
   public void start(Job job) {
-    run(job, jobs);
+    run(job, jobs, engine::postAndWake); // Such as a manifest's append, or the note before a reply.
   }
 
   /**
@@ -155,11 +157,15 @@ final class JvmPlatform implements Platform {
   }
 
   private void run(Job job, Executor threads) {
+    run(job, threads, engine::post);
+  }
+
+  private static void run(Job job, Executor threads, Consumer<Consumer<Worker>> inbox) {
     threads.execute(
         () -> {
           Runnable result = job.run();
           if (result != Job.NO_EVENT) {
-            engine.post(_ -> result.run());
+            inbox.accept(_ -> result.run());
           }
         });
   }
