@@ -29,7 +29,10 @@ final class EncoderPrefetcher {
     }
     List<HostedSlot> slots = new ArrayList<>(4 * parcels.size());
     for (int i = 0; i < parcels.size(); i++) {
-      slots.addAll(parcels.get(i).luggage.inOrder());
+      List<HostedSlot> luggage = parcels.get(i).luggage.inOrder();
+      for (int j = 0; j < luggage.size(); j++) {
+        slots.add(luggage.get(j));
+      }
     }
     for (int i = 0; i < slots.size(); i++) {
       HostedSlot slot = slots.get(i);

@@ -12,6 +12,7 @@ import baton.engine.scheduler.wire.ActorMessage;
 import baton.engine.scheduler.wire.ActorOutbox;
 import baton.engine.scheduler.wire.Envelope;
 import baton.engine.scheduler.wire.KeyTypes;
+import baton.engine.scheduler.wire.Topology;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,15 +26,19 @@ public final class HostEncoder {
   public record Output(List<Envelope> envelopes, List<BatchReport> reports) {}
 
   private final KeyTypes types;
+  private final Topology topology;
   private final long fingerprintKey;
   private final ActorOutbox outbox;
   final WorkLog work;
   private final EncoderPrefetcher prefetcher = new EncoderPrefetcher();
   private final ByteWriter inputBuffer = new ByteWriter();
   private final ByteWriter scratch = new ByteWriter();
+  private String lastKey;
+  private int lastOwner;
 
   public HostEncoder(ActorContext context, int host) {
     types = context.types();
+    topology = context.topology();
     fingerprintKey = context.fingerprintKey();
     outbox = new ActorOutbox(context.topology(), host);
     work = new WorkLog(context, host, new StepExecutor(context.program(), host));
@@ -90,6 +95,15 @@ public final class HostEncoder {
     return input.close(batch.sources, !batch.finished.isEmpty());
   }
 
+  /** A request's record mostly goes home with what the request has made, under the same key. */
+  private int ownerOf(String key) {
+    if (!key.equals(lastKey)) {
+      lastKey = key;
+      lastOwner = topology.ownerOf(key);
+    }
+    return lastOwner;
+  }
+
   private void sendHome(HostedSlot slot, Parcel parcel) {
     if (types.isRecord(slot.type) && slot.unsavedEpoch != HostedSlot.SAVED) {
       Submission.Call call = (Submission.Call) parcel.join.submission();
@@ -97,8 +111,9 @@ public final class HostEncoder {
           RequestRules.recordOf(
               call, parcel.join.fingerprint(), fingerprintKey, parcel.reply, scratch));
     }
-    outbox.sendToOwner(
-        slot.key, new ActorMessage.Returned(slot.handle, false, slot.used, work.takeUnsaved(slot)));
+    outbox.send(
+        ownerOf(slot.key),
+        new ActorMessage.Returned(slot.handle, false, slot.used, work.takeUnsaved(slot)));
     if (slot.residence != null) {
       slot.unload(); // It may stay some resident's successor, where nothing counts it.
     }

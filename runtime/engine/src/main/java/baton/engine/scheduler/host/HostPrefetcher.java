@@ -35,14 +35,13 @@ final class HostPrefetcher {
   void beforeAdmitting(List<Parcel> parcels) {
     long sum = 0;
     for (int i = 0; i < parcels.size(); i++) {
-      sum += parcels.get(i).rank + parcels.get(i).arrivedAtSeal + parcels.get(i).join.age();
+      sum += parcels.get(i).rank + parcels.get(i).arrivedAtSeal + parcels.get(i).needCount;
     }
     String lastKey = null;
     for (int i = 0; i < parcels.size(); i++) {
-      List<Need> needs = parcels.get(i).join.needs();
-      if (!needs.isEmpty() && !needs.getFirst().key().equals(lastKey)) {
-        lastKey = needs.getFirst().key();
-        residents.add(SlotTable.hashOf(needs.getFirst().type(), lastKey));
+      if (parcels.get(i).firstNeed instanceof Need need && !need.key().equals(lastKey)) {
+        lastKey = need.key();
+        residents.add(SlotTable.hashOf(need.type(), lastKey));
       }
     }
     for (HostedSlot slot : residents.run()) {

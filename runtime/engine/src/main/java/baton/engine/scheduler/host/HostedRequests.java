@@ -89,15 +89,15 @@ final class HostedRequests {
   }
 
   void admit(Parcel parcel) {
-    List<Need> needs = parcel.join.needs();
-    HostedSlot anchor = needs.isEmpty() ? null : residentFor(needs.getFirst());
+    HostedSlot anchor = parcel.firstNeed == null ? null : residentFor(parcel.firstNeed);
     int foundCount = anchor == null ? 0 : 1;
-    while (foundCount < needs.size() && residentFor(needs.get(foundCount)) != null) {
+    while (foundCount < parcel.needCount
+        && residentFor(parcel.join.needs().get(foundCount)) != null) {
       foundCount++;
     }
     // Its owner also knows where a recalled object is going.
-    if (!parcel.join.isRouted() && (foundCount == 0 || anchor.residence.isRecalled())) {
-      outbox.sendToOwner(needs.getFirst().key(), parcel.join);
+    if ((foundCount == 0 || anchor.residence.isRecalled()) && !parcel.join.isRouted()) {
+      outbox.sendToOwner(parcel.firstNeed.key(), parcel.join);
       return;
     }
     activeCount++;
@@ -105,7 +105,7 @@ final class HostedRequests {
     parcel.arrivedAtSeal = sealer.nextNumber();
     policy.keepSomeLuggage(parcel);
     parcel.needsPosition = !isSlow;
-    if (foundCount == needs.size() && !isSlow) {
+    if (foundCount == parcel.needCount && !isSlow) {
       ready.addArrival(parcel);
     } else {
       remoteReads.admit(parcel);

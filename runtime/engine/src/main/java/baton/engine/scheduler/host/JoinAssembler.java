@@ -22,6 +22,9 @@ import java.util.List;
 final class JoinAssembler {
   private static final byte[] NO_LUGGAGE = {};
 
+  /** Room for a few more small objects, so that most luggage needs one array. */
+  private static final int SPARE_BYTES = 160;
+
   /** The table shrinks no further than this, or it would be rebuilt in every delivery. */
   private static final int USUAL_COUNT = 1_024;
 
@@ -29,6 +32,8 @@ final class JoinAssembler {
   private static final class Parts {
     /** A copy, since a view would keep a whole peer message in memory while an owner is slow. */
     byte[] luggage = NO_LUGGAGE;
+
+    int luggageBytes;
 
     /** Null if there are none. */
     List<Need> withheld;
@@ -54,12 +59,15 @@ final class JoinAssembler {
     return count(parts, announced.partCount());
   }
 
-  /** A prediction has few keys, so the luggage is copied only a few times. */
+  /** A prediction has few keys, so the luggage is copied only a few times at worst. */
   ActorMessage.Join add(ActorMessage.Forwarded forwarded) {
     Parts parts = partsOf(forwarded.age());
     ByteSlice loan = forwarded.loan();
-    int end = parts.luggage.length;
-    parts.luggage = Arrays.copyOf(parts.luggage, end + loan.length());
+    int end = parts.luggageBytes;
+    parts.luggageBytes += loan.length();
+    if (parts.luggageBytes > parts.luggage.length) {
+      parts.luggage = Arrays.copyOf(parts.luggage, parts.luggageBytes + SPARE_BYTES);
+    }
     System.arraycopy(loan.array(), loan.offset(), parts.luggage, end, loan.length());
     return count(parts, -1);
   }
@@ -99,7 +107,7 @@ final class JoinAssembler {
         join.fingerprint(),
         join.isRouted(),
         join.moves(),
-        codec.packedLuggage(parts.luggage),
+        codec.packedLuggage(parts.luggage, parts.luggageBytes),
         needs);
   }
 }

@@ -41,6 +41,10 @@ public final class Parcel {
   /** Null for a read. */
   final Need firstKey;
 
+  // Of the join's needs, so that admitting most requests touches nothing but this object.
+  final Need firstNeed;
+  final int needCount;
+
   /** See {@link Ranks}. */
   long usualRank;
 
@@ -145,6 +149,8 @@ public final class Parcel {
   Parcel(ActorMessage.Join join, Need firstKey) {
     this.join = join;
     this.firstKey = firstKey;
+    needCount = join.needs().size();
+    firstNeed = needCount == 0 ? null : join.needs().getFirst();
     usualRank = Ranks.ofAge(join.age());
     rank = usualRank;
   }

@@ -326,9 +326,13 @@ public final class ActorCodec {
     writeLoan(luggage, loan);
   }
 
-  /** The bytes are loans that {@link #addLuggage} wrote. */
-  public List<Loan> packedLuggage(byte[] bytes) {
-    return new PackedLoans(this, bytes);
+  /** The first bytes, up to that length, are loans that {@link #addLuggage} wrote. */
+  public List<Loan> packedLuggage(byte[] bytes, int length) {
+    return new PackedLoans(this, bytes, length);
+  }
+
+  private List<Loan> packedLuggage(byte[] bytes) {
+    return packedLuggage(bytes, bytes.length);
   }
 
   private static void writeJoin(ByteWriter out, ActorMessage.Join join) {

@@ -12,17 +12,19 @@ import java.util.function.Consumer;
  */
 public final class PackedLoans extends AbstractList<Loan> implements RandomAccess {
   private final ActorCodec codec;
+  private final int length;
 
   // One of them is null.
   private byte[] bytes;
   private List<Loan> loans;
 
-  PackedLoans(ActorCodec codec, byte[] bytes) {
+  PackedLoans(ActorCodec codec, byte[] bytes, int length) {
     this.codec = codec;
+    this.length = length;
     this.bytes = bytes;
   }
 
-  /** Returns null once it has been decoded. */
+  /** It may have room to spare at its end, and is null once it has been decoded. */
   public byte[] bytes() {
     return bytes;
   }
@@ -44,14 +46,14 @@ public final class PackedLoans extends AbstractList<Loan> implements RandomAcces
       loans.forEach(action);
       return;
     }
-    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+    for (ByteReader in = new ByteReader(bytes, 0, length); in.hasMore(); ) {
       action.accept(codec.readLoan(in));
     }
   }
 
   private List<Loan> loans() {
     if (loans == null) {
-      loans = codec.readLuggage(new ByteReader(bytes));
+      loans = codec.readLuggage(new ByteReader(bytes, 0, length));
       bytes = null;
     }
     return loans;
