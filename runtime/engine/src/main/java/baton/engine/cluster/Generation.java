@@ -150,14 +150,11 @@ final class Generation implements MemberChannel {
   }
 
   void start(AgreedSettings agreedSettings) {
-    children.forEach(
-        child ->
-            services
-                .peerSender()
-                .send(
-                    roster.member(child),
-                    new PeerMessage.EnterGeneration(
-                        roster, agreedSettings, memberRole.latestSnapshot())));
+    services
+        .peerSender()
+        .sendToOthers(
+            children.stream().map(roster::member).toList(),
+            new PeerMessage.EnterGeneration(roster, agreedSettings, memberRole.latestSnapshot()));
     services.admission().generationBegan(settings.admission(), roster.size());
     services.localStore().suspendOthers();
     services.localStore().heardOf(roster);

@@ -1,5 +1,6 @@
 package baton.engine.cluster.wire;
 
+import java.util.List;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.support.DeferredEvents;
@@ -33,6 +34,14 @@ public final class PeerSender {
 
   public void send(ClusterMember to, PeerMessage peerMessage) {
     send(to.address(), peerMessage);
+  }
+
+  /** It is encoded only once, since a roster grows with the cluster, as the addressees do. */
+  public void sendToOthers(List<ClusterMember> others, PeerMessage.EnterGeneration entry) {
+    if (!others.isEmpty()) {
+      byte[] bytes = PeerMessage.CODEC.encode(entry);
+      others.forEach(other -> platform.send(other.address(), bytes));
+    }
   }
 
   public void send(String address, PeerMessage peerMessage) {
