@@ -37,8 +37,11 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   /** Messages leave only between turns, and other lanes may be waiting for them. */
   private static final int CALLS_IN_A_TURN = 1_000;
 
-  /** Results leave in pieces of about this size, so that the network works while the lane does. */
-  private static final int PIECE_BYTES = 64 << 10;
+  /**
+   * An owner's results leave once they have its share of this, so that the network works while the
+   * lane does.
+   */
+  private static final int MAX_UNSENT_BYTES = 512 << 10;
 
   /** Beyond this share of its memory it drops decoded objects, so that the next call has room. */
   private static final int CROWDED_PERCENT = 80;
@@ -353,7 +356,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
     resultBytes[owner] += stored.length;
     if (resultBytes[owner] / 2 > budgetBytes / input.laneCount) {
       giveUp();
-    } else if (results[owner].size() >= PIECE_BYTES) {
+    } else if (results[owner].size() >= MAX_UNSENT_BYTES / results.length) {
       flushResults(owner);
     }
   }
