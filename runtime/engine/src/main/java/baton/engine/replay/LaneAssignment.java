@@ -1,5 +1,7 @@
 package baton.engine.replay;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import baton.engine.cluster.control.LoggedBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -33,10 +35,12 @@ record LaneAssignment(int batchCount, List<IntList> lanes, long bytes) {
   /**
    * Takes batches from the start of the list until a lane has a budget's worth. Empty if one worker
    * had better run them, or the log does not say who first did.
+   *
+   * @param workers all of them, in the order of {@link #preferredWorkers}
    */
   static Optional<LaneAssignment> of(
-      List<LoggedBatch> batches, int workerCount, ReplayEnvironment environment, long budgetBytes) {
-    return Optional.of(longestOf(batches, workerCount, environment, budgetBytes))
+      List<LoggedBatch> batches, List<Integer> workers, ReplayEnvironment environment, long budgetBytes) {
+    return Optional.of(longestOf(batches, workers, environment, budgetBytes))
         .filter(
             each ->
                 each.laneCount() > 1 && each.bytes >= budgetBytes / SMALLEST_STRETCHES_IN_A_BUDGET);
@@ -44,10 +48,10 @@ record LaneAssignment(int batchCount, List<IntList> lanes, long bytes) {
 
   /** The same, however few or small the lanes are. */
   static LaneAssignment longestOf(
-      List<LoggedBatch> batches, int workerCount, ReplayEnvironment environment, long budgetBytes) {
-    List<IntList> lanes = Stream.<IntList>generate(IntArrayList::new).limit(workerCount).toList();
-    Map<Integer, Integer> workersByRunner = balance(batches, workerCount, environment, budgetBytes);
-    long[] laneBytes = new long[workerCount];
+      List<LoggedBatch> batches, List<Integer> workers, ReplayEnvironment environment, long budgetBytes) {
+    List<IntList> lanes = Stream.<IntList>generate(IntArrayList::new).limit(workers.size()).toList();
+    Map<Integer, Integer> workersByRunner = balance(batches, workers, environment, budgetBytes);
+    long[] laneBytes = new long[workers.size()];
     int count = 0;
     for (; count < batches.size() && mayJoin(batches, count, environment); count++) {
       LoggedBatch logged = batches.get(count);
@@ -62,6 +66,27 @@ record LaneAssignment(int batchCount, List<IntList> lanes, long bytes) {
       }
     }
     return new LaneAssignment(count, lanes, LongStream.of(laneBytes).sum());
+  }
+
+  /**
+   * The workers in the order in which they get lanes. The more of those batches a worker's host has
+   * run, the more of the application its JVM has compiled. Of equals, the leader comes last.
+   */
+  static List<Integer> preferredWorkers(
+      int workerCount, Map<Integer, KeptBatches.Offer> offersByWorker, List<LoggedBatch> batches) {
+    Long2LongMap sizes = new Long2LongOpenHashMap();
+    for (LoggedBatch logged : batches) {
+      long first = logged.batch().firstPosition();
+      sizes.put(first, logged.endPosition() - first);
+    }
+    long[] ranCounts = new long[workerCount];
+    offersByWorker.forEach(
+        (worker, offer) -> offer.batches().forEach(first -> ranCounts[worker] += sizes.get((long) first)));
+    return IntStream.range(0, workerCount)
+        .boxed()
+        .sorted(Comparator.comparingLong(worker -> ranCounts[worker]))
+        .toList()
+        .reversed();
   }
 
   int laneCount() {
@@ -80,14 +105,13 @@ record LaneAssignment(int batchCount, List<IntList> lanes, long bytes) {
         && (index == 0 || logged.batch().firstPosition() == batches.get(index - 1).endPosition());
   }
 
-  /**
-   * Each runner's work goes to the lane that has least, the largest first. The leader comes last.
-   */
+  /** Each runner's work goes to the lane that has least, the largest first. */
   private static Map<Integer, Integer> balance(
-      List<LoggedBatch> batches, int workerCount, ReplayEnvironment environment, long budgetBytes) {
+      List<LoggedBatch> batches, List<Integer> preferred, ReplayEnvironment environment, long budgetBytes) {
     int[] workers =
-        IntStream.range(0, workerCount)
+        preferred.stream()
             .filter(worker -> !environment.foreignWorkers().contains(worker))
+            .mapToInt(Integer::intValue)
             .toArray();
     long[] loads = new long[Math.min(workers.length, MAX_LANES)];
     Map<Integer, Long> bytesByRunner = new TreeMap<>();
@@ -111,7 +135,7 @@ record LaneAssignment(int batchCount, List<IntList> lanes, long bytes) {
         least = loads[lane] < loads[least] ? lane : least;
       }
       loads[least] += bytesByRunner.get(runner);
-      workersByRunner.put(runner, workers[workers.length - 1 - least]);
+      workersByRunner.put(runner, workers[least]);
     }
     return workersByRunner;
   }

@@ -106,6 +106,9 @@ public final class ReplayCoordinator {
   /** Empty except during a first stretch that has all batches. */
   private KeptBatches kept = KeptBatches.NONE;
 
+  /** In the order in which they get lanes. */
+  private List<Integer> laneWorkers = List.of();
+
   /** The end of the last stretch that the lanes have given up. */
   private long abandonedEnd;
 
@@ -151,6 +154,7 @@ public final class ReplayCoordinator {
    */
   public void start(Map<Integer, KeptBatches.Offer> offersByWorker) {
     require(Stage.NEW);
+    laneWorkers = LaneAssignment.preferredWorkers(owners.workerCount(), offersByWorker, batches);
     kept = new KeptBatches(offersByWorker, batches, reached.position());
     assignTheRest().ifPresentOrElse(this::deal, this::goOnWithoutKeptWork);
   }
@@ -222,7 +226,7 @@ public final class ReplayCoordinator {
     }
     return Optional.of(
             LaneAssignment.longestOf(
-                kept.emptiedIn(batches), owners.workerCount(), environment, laneBudgetBytes))
+                kept.emptiedIn(batches), laneWorkers, environment, laneBudgetBytes))
         .filter(assignment -> assignment.batchCount() == batches.size());
   }
 
@@ -238,7 +242,7 @@ public final class ReplayCoordinator {
         ? Optional.empty()
         : LaneAssignment.of(
             batches.subList(nextBatch, batches.size()),
-            owners.workerCount(),
+            laneWorkers,
             environment,
             laneBudgetBytes);
   }

@@ -1,5 +1,7 @@
 package baton.engine.replay;
 
+import baton.engine.cluster.format.Payload;
+import it.unimi.dsi.fastutil.ints.IntList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.Batch;
@@ -36,6 +38,20 @@ class KeptBatchesTest {
   @Test
   void norIfAnotherGenerationHasUsedThosePositions() {
     assertThat(keptOf(new Offer(SEED + 1, 0, List.of(100L, 130L)))).isEmpty();
+  }
+
+  @Test
+  void theLongestLaneGoesToTheHostThatRanMostEvenIfItKeepsNothing() {
+    Map<Integer, Offer> offers =
+        Map.of(1, new Offer(SEED, 0, List.of(100L, 120L, 130L)), 2, new Offer(SEED, 0, List.of(110L)));
+    List<LoggedBatch> log =
+        LOG.stream().map(each -> each.withParts(List.of(new Payload.InlinePayload(new byte[100])))).toList();
+
+    LaneAssignment assignment =
+        LaneAssignment.longestOf(
+            List.of(log.get(0), log.get(1)), LaneAssignment.preferredWorkers(5, offers, log), new ReplayEnvironment("", List.of(), 0), 1 << 20);
+
+    assertThat(assignment.lanes()).containsExactly(IntList.of(), IntList.of(0), IntList.of(1), IntList.of(), IntList.of());
   }
 
   private static List<Integer> keptOf(Offer offer) {
