@@ -52,6 +52,9 @@ public final class DeltaWriter {
    */
   private static final int LONGEST_TURN_MILLIS = 30;
 
+  /** Turns that end this soon do not hold up even the earliest next snapshot. */
+  private static final int SHORTEST_SPREADS_IN_A_PERIOD = 7;
+
   /** A delta of over one part in so many of the heap is not also held in its compressed form. */
   private static final int HEAP_PARTS_FOR_STREAMING = 4;
 
@@ -82,6 +85,8 @@ public final class DeltaWriter {
   private final Scheduler scheduler;
   private GainedCopies gained;
   private long cutNumber;
+  private long cutMillis;
+  private long millisBetweenCuts;
   private long storedNumber;
   private Turn turn;
   private Report unsent;
@@ -110,6 +115,7 @@ public final class DeltaWriter {
     this.localStore = localStore;
     this.reports = reports;
     this.scheduler = scheduler;
+    cutMillis = clock.realMillis();
     generation = channel.roster().generation();
     sendsKinds = channel.roster().version() >= ClusterVersion.V0_4_0;
     owned = channel.roster().assignments().get(channel.self()).owned();
@@ -133,6 +139,8 @@ public final class DeltaWriter {
       storedNumber = number - 1;
     }
     cutNumber = number;
+    millisBetweenCuts = clock.realMillis() - cutMillis;
+    cutMillis = clock.realMillis();
     if (Overlay.bytesOf(changes) > platform.heapBytes() / HEAP_PARTS_FOR_STREAMING) {
       stream(number, new StreamedDelta(changes, disk.hashSeed(), standbys), storedKinds);
       return;
@@ -207,7 +215,10 @@ public final class DeltaWriter {
     tick();
   }
 
-  /** The workers append one after another, but all within two thirds of the period. */
+  /**
+   * The workers append one after another, but all within a third of the time between two cuts. The
+   * next cut waits for the last of them, and a failover replays all since a cut.
+   */
   private long waitMillis(long bytes) {
     int workerCount = channel.roster().size();
     long allMillis =
@@ -215,7 +226,10 @@ public final class DeltaWriter {
             workerCount
                 * Math.min(bytes, LONGEST_TURN_MILLIS * LOG_BYTES_PER_MILLI)
                 / LOG_BYTES_PER_MILLI,
-            snapshotPeriodMillis * 2 / 3);
+            Math.clamp(
+                millisBetweenCuts / 3,
+                snapshotPeriodMillis / SHORTEST_SPREADS_IN_A_PERIOD,
+                snapshotPeriodMillis * 2 / 3));
     return allMillis * channel.self() / workerCount - Settings.TICK_MILLIS;
   }
 
