@@ -16,7 +16,7 @@ final class HostDrain {
   /** A lane takes 10 microseconds or more for a position, and a wait may be in vain. */
   private static final long NANOS_FOR_A_POSITION = 5_000;
 
-  private static final long MAX_NANOS = 150_000_000;
+  private static final long MAX_NANOS = 400_000_000;
 
   /** By first position, the worker of each host's batch that is not committed. */
   private final Long2IntMap uncommitted = new Long2IntOpenHashMap();
