@@ -1,10 +1,10 @@
 package baton.engine.replay;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import baton.engine.cluster.control.LoggedBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +39,10 @@ record LaneAssignment(int batchCount, List<IntList> lanes, long bytes) {
    * @param workers all of them, in the order of {@link #preferredWorkers}
    */
   static Optional<LaneAssignment> of(
-      List<LoggedBatch> batches, List<Integer> workers, ReplayEnvironment environment, long budgetBytes) {
+      List<LoggedBatch> batches,
+      List<Integer> workers,
+      ReplayEnvironment environment,
+      long budgetBytes) {
     return Optional.of(longestOf(batches, workers, environment, budgetBytes))
         .filter(
             each ->
@@ -48,8 +51,12 @@ record LaneAssignment(int batchCount, List<IntList> lanes, long bytes) {
 
   /** The same, however few or small the lanes are. */
   static LaneAssignment longestOf(
-      List<LoggedBatch> batches, List<Integer> workers, ReplayEnvironment environment, long budgetBytes) {
-    List<IntList> lanes = Stream.<IntList>generate(IntArrayList::new).limit(workers.size()).toList();
+      List<LoggedBatch> batches,
+      List<Integer> workers,
+      ReplayEnvironment environment,
+      long budgetBytes) {
+    List<IntList> lanes =
+        Stream.<IntList>generate(IntArrayList::new).limit(workers.size()).toList();
     Map<Integer, Integer> workersByRunner = balance(batches, workers, environment, budgetBytes);
     long[] laneBytes = new long[workers.size()];
     int count = 0;
@@ -81,7 +88,8 @@ record LaneAssignment(int batchCount, List<IntList> lanes, long bytes) {
     }
     long[] ranCounts = new long[workerCount];
     offersByWorker.forEach(
-        (worker, offer) -> offer.batches().forEach(first -> ranCounts[worker] += sizes.get((long) first)));
+        (worker, offer) ->
+            offer.batches().forEach(first -> ranCounts[worker] += sizes.get((long) first)));
     return IntStream.range(0, workerCount)
         .boxed()
         .sorted(Comparator.comparingLong(worker -> ranCounts[worker]))
@@ -107,7 +115,10 @@ record LaneAssignment(int batchCount, List<IntList> lanes, long bytes) {
 
   /** Each runner's work goes to the lane that has least, the largest first. */
   private static Map<Integer, Integer> balance(
-      List<LoggedBatch> batches, List<Integer> preferred, ReplayEnvironment environment, long budgetBytes) {
+      List<LoggedBatch> batches,
+      List<Integer> preferred,
+      ReplayEnvironment environment,
+      long budgetBytes) {
     int[] workers =
         preferred.stream()
             .filter(worker -> !environment.foreignWorkers().contains(worker))

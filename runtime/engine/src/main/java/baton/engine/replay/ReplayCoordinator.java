@@ -241,10 +241,7 @@ public final class ReplayCoordinator {
     return first < reached.position() || first < abandonedEnd
         ? Optional.empty()
         : LaneAssignment.of(
-            batches.subList(nextBatch, batches.size()),
-            laneWorkers,
-            environment,
-            laneBudgetBytes);
+            batches.subList(nextBatch, batches.size()), laneWorkers, environment, laneBudgetBytes);
   }
 
   private void deal(LaneAssignment assignment) {

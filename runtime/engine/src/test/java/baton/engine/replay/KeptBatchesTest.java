@@ -1,13 +1,13 @@
 package baton.engine.replay;
 
-import baton.engine.cluster.format.Payload;
-import it.unimi.dsi.fastutil.ints.IntList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.Batch;
 import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.format.Payload;
 import baton.engine.replay.KeptBatches.Offer;
 import baton.steps.Limits;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -43,15 +43,22 @@ class KeptBatchesTest {
   @Test
   void theLongestLaneGoesToTheHostThatRanMostEvenIfItKeepsNothing() {
     Map<Integer, Offer> offers =
-        Map.of(1, new Offer(SEED, 0, List.of(100L, 120L, 130L)), 2, new Offer(SEED, 0, List.of(110L)));
+        Map.of(
+            1, new Offer(SEED, 0, List.of(100L, 120L, 130L)), 2, new Offer(SEED, 0, List.of(110L)));
     List<LoggedBatch> log =
-        LOG.stream().map(each -> each.withParts(List.of(new Payload.InlinePayload(new byte[100])))).toList();
+        LOG.stream()
+            .map(each -> each.withParts(List.of(new Payload.InlinePayload(new byte[100]))))
+            .toList();
 
     LaneAssignment assignment =
         LaneAssignment.longestOf(
-            List.of(log.get(0), log.get(1)), LaneAssignment.preferredWorkers(5, offers, log), new ReplayEnvironment("", List.of(), 0), 1 << 20);
+            List.of(log.get(0), log.get(1)),
+            LaneAssignment.preferredWorkers(5, offers, log),
+            new ReplayEnvironment("", List.of(), 0),
+            1 << 20);
 
-    assertThat(assignment.lanes()).containsExactly(IntList.of(), IntList.of(0), IntList.of(1), IntList.of(), IntList.of());
+    assertThat(assignment.lanes())
+        .containsExactly(IntList.of(), IntList.of(0), IntList.of(1), IntList.of(), IntList.of());
   }
 
   private static List<Integer> keptOf(Offer offer) {

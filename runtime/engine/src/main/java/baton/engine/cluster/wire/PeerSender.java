@@ -1,9 +1,9 @@
 package baton.engine.cluster.wire;
 
-import java.util.List;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.support.DeferredEvents;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Sends peer messages, also to this worker itself. */
