@@ -176,7 +176,7 @@ final class ThreadedActors implements AutoCloseable {
     for (BatchReport report : reports) {
       sequencerThread.post(
           () -> {
-            sequencer.reported(report.firstPosition());
+            sequencer.reported(report.firstPosition(), report.answerCount());
             commits.reported(
                 report.firstPosition(), report.sources(), List.of(), report.digest(), 0);
           });

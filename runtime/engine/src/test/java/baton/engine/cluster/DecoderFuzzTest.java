@@ -115,9 +115,9 @@ class DecoderFuzzTest {
             new SchedulerControl.ReplayBatches(
                 List.of(Samples.batch(5, 9)), true, 1_000, List.of(0, 2)),
             new SchedulerControl.Replayed(9, 1_000, 5, 7, true, false),
-            new SchedulerControl.Closed(5, List.of(3L), List.of(Samples.BLOB_REF), 7, 20, false),
+            new SchedulerControl.Closed(5, List.of(3L), List.of(Samples.BLOB_REF), 7, 20, false, 3),
             new SchedulerControl.Closed(
-                5, List.of(), List.of(new Payload.InlinePayload(new byte[20])), 7, 20, true));
+                5, List.of(), List.of(new Payload.InlinePayload(new byte[20])), 7, 20, true, 0));
     fuzz(messages.map(SchedulerControl.CODEC::encode).toList(), SchedulerControl.CODEC::decode);
   }
 

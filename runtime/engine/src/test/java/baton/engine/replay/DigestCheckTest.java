@@ -95,7 +95,7 @@ class DigestCheckTest {
           call, RequestRules.replyOf(call, position == 11 ? first : SEVEN, batch, position), false);
     }
     input.addWrites(WRITES);
-    BatchReport report = input.close(new BatchSources(10), true);
+    BatchReport report = input.close(new BatchSources(10), 1);
 
     ReplayedOutcomes outcomes = new ReplayedOutcomes(0);
     List<byte[]> records = new ArrayList<>();

@@ -454,7 +454,7 @@ public final class SchedulerCluster {
 
   private void reported(BatchReport report) {
     history.reported(report);
-    sequencer.reported(report.firstPosition());
+    sequencer.reported(report.firstPosition(), report.answerCount());
     commits.reported(report.firstPosition(), report.sources(), List.of(), report.digest(), 0);
     turns.getLast().soon();
   }

@@ -83,6 +83,7 @@ final class BatchAppender {
             parts,
             report.digest(),
             PartCompression.plainBytesOf(report.input()),
-            !report.isAwaited()));
+            report.answerCount() == 0,
+            report.answerCount()));
   }
 }

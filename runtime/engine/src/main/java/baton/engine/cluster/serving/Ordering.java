@@ -453,7 +453,7 @@ public final class Ordering {
       cutCount -= closed.firstPosition() < cutPosition ? size - 1 : 0;
     }
     boolean wasReserving = !sequencer.allowsCut();
-    sequencer.reported(closed.firstPosition());
+    sequencer.reported(closed.firstPosition(), closed.answerCount());
     sendOutput();
     long[] sources = closed.sources().stream().mapToLong(Long::longValue).toArray();
     if (closed.isUnawaited() && closed.parts().isEmpty()) {

@@ -46,6 +46,7 @@ public sealed interface SchedulerControl {
    * A {@link BatchReport} whose input is inline, or else in the log.
    *
    * @param isUnawaited false from a worker of 0.3.1, and ignored by one
+   * @param answerCount a hint, which is zero from a worker of 0.4.0
    */
   @Tag(3)
   record Closed(
@@ -54,7 +55,8 @@ public sealed interface SchedulerControl {
       @Tag(3) List<Payload> parts,
       @Tag(4) long digest,
       @Tag(5) int plainBytes,
-      @Tag(6) boolean isUnawaited)
+      @Tag(6) boolean isUnawaited,
+      @Tag(7) int answerCount)
       implements SchedulerControl {}
 
   /** The sender holds so many changes that the snapshot of that number should be cut at once. */

@@ -82,11 +82,11 @@ public final class BatchInput {
     part.addUndigested(type.number(), key);
   }
 
-  public BatchReport close(BatchSources sources, boolean isAwaited) {
+  public BatchReport close(BatchSources sources, int answerCount) {
     if (marks != null && marks.size() > 0) {
       part.addNotes(digests, marks.toByteArray(), errors);
     }
     return new BatchReport(
-        firstPosition, sources.toArray(), part.takeCompressedPart(), digest, isAwaited);
+        firstPosition, sources.toArray(), part.takeCompressedPart(), digest, answerCount);
   }
 }

@@ -7,7 +7,7 @@ package baton.engine.scheduler.common;
  * @param sources positions within the batches that wrote what it read, which must commit first
  * @param input one {@link BatchPart}, which may be empty or compressed
  * @param digest the sum of its outcomes' hashes
- * @param isAwaited false if all its requests were struck, so that no answer waits for its commit
+ * @param answerCount how many of its requests were not struck, and so wait for its commit
  */
 public record BatchReport(
-    long firstPosition, long[] sources, byte[] input, long digest, boolean isAwaited) {}
+    long firstPosition, long[] sources, byte[] input, long digest, int answerCount) {}

@@ -92,7 +92,7 @@ public final class HostEncoder {
               parcel.hostWait));
     }
     batch.writes.addTo(input);
-    return input.close(batch.sources, !batch.finished.isEmpty());
+    return input.close(batch.sources, batch.finished.size());
   }
 
   /** A request's record mostly goes home with what the request has made, under the same key. */

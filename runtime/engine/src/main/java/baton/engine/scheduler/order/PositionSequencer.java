@@ -58,6 +58,7 @@ public final class PositionSequencer {
   private long reservedPosition = NONE;
   private long orderedCount;
   private long countAtReservation;
+  private long ranCount;
   private int epoch;
 
   /** Of this epoch. */
@@ -86,7 +87,8 @@ public final class PositionSequencer {
   }
 
   /** Call it for each report, before that can be listed. */
-  public void reported(long firstPosition) {
+  public void reported(long firstPosition, int answerCount) {
+    ranCount += answerCount;
     if (firstPosition == reservedPosition) {
       passReservation();
       reservedPosition = NONE;
@@ -119,7 +121,7 @@ public final class PositionSequencer {
     }
     outbox.sendToEveryActor(
         new ActorMessage.Committed(
-            settledPosition, next.timeMillis(), orderedCount, sealerCount, batchPositions));
+            settledPosition, next.timeMillis(), ranCount, sealerCount, batchPositions));
   }
 
   /** Whether {@link #place} would place a batch. */

@@ -9,12 +9,19 @@ package baton.engine.scheduler.origin;
  * is what that rate gets through in the target time (Little's law). Only requests that have run are
  * measured, so those that wait for a frozen worker widen the window, and the others go on. The wait
  * for the manifest is left out, since a slow log is no reason to run less.
+ *
+ * <p>All origins share the queues at the hosts. One whose requests take a little longer would give
+ * way to the others until it had nothing left. So one that runs less than an even share of the
+ * cluster's requests widens its window to that share. See journal page 691.
  */
 final class AdmissionWindow {
   static final long TARGET_NANOS = 200_000_000;
   static final int MIN_LIMIT = 32;
 
-  /** Batches of fewer requests are dear, so these may take twice the target time. */
+  /**
+   * Batches of fewer requests are dear, so these may take twice the target time, as an even share
+   * may.
+   */
   static final int BATCHING_LIMIT = 512;
 
   /** After this long, what has been measured counts half. */
@@ -47,6 +54,7 @@ final class AdmissionWindow {
   private static final long UNQUEUED_MEMORY_NANOS = 10_000_000_000L;
 
   private final long targetNanos;
+  private final int shardCount;
 
   // Sums over the requests that have run lately.
   private double count;
@@ -56,18 +64,23 @@ final class AdmissionWindow {
 
   private long period;
 
+  // Likewise, how many have run in the whole cluster.
+  private double clusterCount;
+  private long clusterPeriod;
+
   // The mean time of requests in the narrowest window, and when the last of them ran.
   private double unqueuedNanos;
   private long unqueuedAtNanos;
 
   AdmissionWindow(int shardCount) {
+    this.shardCount = shardCount;
     targetNanos = TARGET_NANOS * (1 + shardCount / SHARDS_FOR_A_FURTHER_TARGET);
   }
 
   /** A request that was admitted then, with that many under way, has run. */
   void ran(long admittedNanos, int underWayCount, long nowNanos) {
     if (nowNanos / HALF_LIFE_NANOS != period) {
-      double kept = Math.pow(0.5, (double) Math.abs(nowNanos / HALF_LIFE_NANOS - period));
+      double kept = keptSince(period, nowNanos);
       period = nowNanos / HALF_LIFE_NANOS;
       count *= kept;
       underWaySum *= kept;
@@ -87,16 +100,27 @@ final class AdmissionWindow {
     }
   }
 
+  /** That many more requests have run, of all origins together. */
+  void clusterRan(long ranCount, long nowNanos) {
+    clusterCount = clusterCount * keptSince(clusterPeriod, nowNanos) + ranCount;
+    clusterPeriod = nowNanos / HALF_LIFE_NANOS;
+  }
+
   int limit() {
     double timely = targetNanos * underWaySum / Math.max(1, nanosSum);
     double steady = REQUESTS_FOR_A_LATE_ONE * lateCount > count ? damped(timely) : timely;
+    double evenShare = steady * clusterCount / shardCount / Math.max(1, count);
     double wanted =
         Math.max(
             steady,
             Math.min(
-                BATCHING_LIMIT,
+                Math.max(BATCHING_LIMIT, evenShare),
                 Math.max(2, UNQUEUED_TIMES * unqueuedNanos / targetNanos) * timely));
     return (int) Math.clamp(wanted, MIN_LIMIT, MIN_LIMIT + RECENT_COUNTS_IN_A_SECOND * count);
+  }
+
+  private static double keptSince(long period, long nowNanos) {
+    return Math.pow(0.5, (double) Math.abs(nowNanos / HALF_LIFE_NANOS - period));
   }
 
   /**

@@ -302,9 +302,9 @@ public final class RequestOrigin {
       case ActorMessage.Committed committed -> {
         sealPace.heard(committed);
         timeMillis = Math.max(timeMillis, committed.timeMillis());
-        counters.add(
-            SchedulerCounter.REQUESTS_ORDERED,
-            committed.orderedCount() - counters.get(SchedulerCounter.REQUESTS_ORDERED));
+        long ranCount = committed.orderedCount() - counters.get(SchedulerCounter.REQUESTS_ORDERED);
+        counters.add(SchedulerCounter.REQUESTS_ORDERED, ranCount);
+        window.clusterRan(ranCount, nowNanos);
         answers.committed(committed);
         for (WorkflowRoom room : uncommitted) {
           room.committed(committed);
@@ -519,7 +519,7 @@ public final class RequestOrigin {
     List<Loan> luggage = codec.luggageOf(arrived.ticket());
     long position = arrived.ticket().position();
     counters.increment(SchedulerCounter.STANDS);
-    standing.hasAnswers = true;
+    standing.answerCount++;
     if (request.score != null) {
       request.score.room.stood(request, standing.batch.firstPosition(), luggage.size());
       if (request.score.room.hasUncommitted()) {
@@ -720,7 +720,7 @@ public final class RequestOrigin {
   private void reportIfComplete(StandingBatch standing) {
     if (standing.undecidedCount == 0 && standing.awaitedDigestCount == 0) {
       unreported.remove(standing.batch.firstPosition());
-      reports.add(standing.input.close(standing.sources, standing.hasAnswers));
+      reports.add(standing.input.close(standing.sources, standing.answerCount));
     }
   }
 

@@ -25,7 +25,7 @@ final class StandingBatch {
   int epoch;
   long deadlineNanos;
   int undecidedCount;
-  boolean hasAnswers;
+  int answerCount;
   BatchInput input;
   BatchSources sources;
 

@@ -262,15 +262,11 @@ public sealed interface ActorMessage {
    *
    * @param settledPosition every position before it is committed or void
    * @param timeMillis the latest that has been given out
-   * @param orderedCount how many positions this generation has given to requests
+   * @param orderedCount how many requests have run in this generation, and were not struck
    * @param sealerCount how many actors have sealed a batch lately
    * @param batchPositions where each of its batches begins
    */
   record Committed(
-      long settledPosition,
-      long timeMillis,
-      long orderedCount,
-      int sealerCount,
-      long[] batchPositions)
+      long settledPosition, long timeMillis, long orderedCount, int sealerCount, long[] batchPositions)
       implements ToOrigin {}
 }

@@ -78,7 +78,7 @@ class OrderingTest {
     seal(150, 0);
     assertThat(ordering.progress().needsCut()).isTrue();
 
-    ordering.closed(0, new SchedulerControl.Closed(0, List.of(), List.of(), 0, 0, false));
+    ordering.closed(0, new SchedulerControl.Closed(0, List.of(), List.of(), 0, 0, false, 1));
     seal(98, 0);
     assertThat(ordering.progress().needsCut()).isFalse();
 
@@ -89,7 +89,7 @@ class OrderingTest {
   private void skipAndPlace(int requestCount) {
     seal(1, LEAD);
     assertThat(ordering.progress().allowsCut()).isFalse();
-    ordering.closed(0, new SchedulerControl.Closed(LEAD, List.of(), List.of(), 0, 0, false));
+    ordering.closed(0, new SchedulerControl.Closed(LEAD, List.of(), List.of(), 0, 0, false, 1));
     assertThat(ordering.progress().allowsCut()).as("the reservation is passed").isTrue();
     seal(requestCount - 1, 0);
   }

@@ -61,7 +61,7 @@ class PositionSequencerTest {
     host.take().forEach(sequencer::receive);
     sequencer.place(0, IdRules.NONE, clockPosition);
     long position = sequencer.take().ranges().getLast().batch().firstPosition();
-    sequencer.reported(position);
+    sequencer.reported(position, 1);
     return position;
   }
 }

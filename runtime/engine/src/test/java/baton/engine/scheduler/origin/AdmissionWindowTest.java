@@ -6,8 +6,14 @@ import static baton.engine.scheduler.origin.AdmissionWindow.TARGET_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionWindowTest {
@@ -78,6 +84,42 @@ class AdmissionWindowTest {
 
     assertThat(List.of(limits.getMin(), limits.getMax()))
         .allSatisfy(limit -> assertThat(limit).isBetween(60_000, 73_000));
+  }
+
+  /** Every request queues for one object, and those of the first origin then take 40 ms more. */
+  @Test
+  void aSlowerOriginKeepsItsShare() {
+    record Admitted(int origin, long nanos, int underWayCount) {}
+    List<AdmissionWindow> windows = Stream.generate(() -> new AdmissionWindow(8)).limit(8).toList();
+    int[] underWayCounts = new int[windows.size()];
+    int[] ranCounts = new int[windows.size()];
+    ArrayDeque<Admitted> queued = new ArrayDeque<>();
+    Map<Integer, List<Admitted>> endsByMillis = new HashMap<>();
+    for (int millis = 0; millis < 10_000; millis++) {
+      nowNanos += 1_000_000;
+      for (int left = 100; left > 0 && queued.poll() instanceof Admitted request; left--) {
+        endsByMillis
+            .computeIfAbsent(millis + (request.origin == 0 ? 60 : 20), _ -> new ArrayList<>())
+            .add(request);
+      }
+      List<Admitted> ended = Objects.requireNonNullElse(endsByMillis.remove(millis), List.of());
+      for (Admitted request : ended) {
+        windows.get(request.origin).ran(request.nanos, request.underWayCount, nowNanos);
+        underWayCounts[request.origin]--;
+        ranCounts[request.origin] += millis >= 5_000 ? 1 : 0;
+      }
+      for (int origin = 0; origin < windows.size(); origin++) {
+        windows.get(origin).clusterRan(ended.size(), nowNanos);
+        for (int left = 100;
+            left > 0 && underWayCounts[origin] < windows.get(origin).limit();
+            left--) {
+          queued.add(new Admitted(origin, nowNanos, ++underWayCounts[origin]));
+        }
+      }
+    }
+
+    assertThat(ranCounts[0]).isGreaterThan(IntStream.of(ranCounts).sum() / 8 * 90 / 100);
+    assertThat(IntStream.of(underWayCounts).sum()).as("200 ms of work").isBetween(17_000, 23_000);
   }
 
   private void runForThreeSeconds(int underWayCount, long eachNanos) {
