@@ -125,6 +125,7 @@ final class LeaderRole {
             telemetry,
             channel,
             services.membership().dismissals(),
+            services.membership().handovers(),
             services.membership().silenceLimit()::hasLatelyBeenBusy,
             coverage,
             reconfigurator);

@@ -245,6 +245,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
                     roster.size(),
                     roster.member(BroadcastTree.LEADER).name(),
                     snapshot.number()));
+    membership.noteLeaderOf(roster);
     membership
         .rests()
         .entered(roster)

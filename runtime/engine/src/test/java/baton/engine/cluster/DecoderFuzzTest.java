@@ -82,7 +82,7 @@ class DecoderFuzzTest {
     HealthReport health =
         new HealthReport(
             1,
-            new HealthReport.SpeedSample(4, 50, 5, 0, 10_000, 250, 80, 3),
+            new HealthReport.SpeedSample(4, 50, 5, 0, 10_000, 250, 80, 3, 400),
             new HealthReport.LogReachability(true, 0, 900),
             40,
             160,

@@ -82,6 +82,31 @@ class SlowInAGridTest {
     assertThat(notices).containsOnlyOnce(LifecycleEvent.CLAIM_WON);
   }
 
+  @Test
+  void aSlowLeaderSoonHandsTheLeadToAWellMemberAndStays() {
+    SimulatedMachine leader = machineOf(0);
+    leader.lagMicros = 8 * MILLI;
+    victim.lagMicros = 8 * MILLI;
+
+    assertThat(eventLoop.runUntil(() -> machineOf(0) != leader, 8 * SECOND)).isTrue();
+
+    eventLoop.runFor(40 * SECOND);
+    assertThat(machineOf(0)).isNotIn(leader, victim);
+    assertThat(memberCount()).isEqualTo(WORKER_COUNT);
+    assertThat(notices).containsOnlyOnce(LifecycleEvent.CLAIM_WON);
+  }
+
+  @Test
+  void butSlownessThatMovesWithTheLeadMovesItEverMoreRarely() {
+    for (int second = 0; second < 80; second++) {
+      SimulatedMachine leader = machineOf(0);
+      cluster.machines.forEach(each -> each.lagMicros = each == leader ? 8 * MILLI : 0);
+      eventLoop.runFor(SECOND);
+    }
+
+    assertThat(notices).filteredOn(LifecycleEvent.CLAIM_WON::equals).hasSize(2);
+  }
+
   private void dismissAndHeal() {
     victim.lagMicros = 30 * MILLI;
     assertThat(eventLoop.runUntil(this::hasDismissed, 8 * SECOND)).isTrue();
@@ -101,7 +126,14 @@ class SlowInAGridTest {
   }
 
   private SimulatedMachine machineOf(int rank) {
-    String name = cluster.processes().getFirst().worker.status().members().get(rank).name();
+    String name =
+        cluster.processes().stream()
+            .map(each -> each.worker.status().members())
+            .filter(members -> !members.isEmpty())
+            .findFirst()
+            .orElseThrow()
+            .get(rank)
+            .name();
     return cluster.machines.stream().filter(each -> each.name().equals(name)).findFirst().get();
   }
 

@@ -35,11 +35,15 @@ public final class HealthMonitor {
   private final MemberChannel channel;
   private final LogProbe probe;
   private final RoundTrips roundTrips;
+
+  /** These end only once this thread has the answer. */
+  private final RoundTrips answerTimes;
+
   private final Periodic turn;
   private final long periodMillis;
   private final Map<Integer, HealthReport> subtree = new TreeMap<>();
   private HealthReport.SpeedSample speed =
-      new HealthReport.SpeedSample(0, 0, 0, 0, 0, HealthReport.SpeedSample.UNMEASURED, 0, 0);
+      new HealthReport.SpeedSample(0, 0, 0, 0, 0, HealthReport.SpeedSample.UNMEASURED, 0, 0, HealthReport.SpeedSample.UNMEASURED);
   private boolean hadLogTrouble;
   private long lastPausesMillis;
 
@@ -68,6 +72,7 @@ public final class HealthMonitor {
     this.channel = channel;
     probe = new LogProbe(clock, log, jobs);
     roundTrips = new RoundTrips(channel.roster().size() - 1);
+    answerTimes = new RoundTrips(channel.roster().size() - 1);
     turn = new Periodic(clock);
     periodMillis = Timeouts.of(settings, channel.roster().size()).healthUpdateMillis();
     openWindow(platform.threadTimes(), platform.hostThreadTimes());
@@ -78,7 +83,9 @@ public final class HealthMonitor {
   }
 
   public void answered(PeerMessage.Pong pong) {
-    roundTrips.add(channel.roster().member(pong.ping().to()).address(), pong.roundTripMicros());
+    String peer = channel.roster().member(pong.ping().to()).address();
+    roundTrips.add(peer, pong.roundTripMicros());
+    answerTimes.add(peer, (clock.monotonicNanos() - pong.ping().sentNanos()) / 1_000);
   }
 
   public void told(List<HealthReport> health) {
@@ -150,7 +157,8 @@ public final class HealthMonitor {
             threadTimes.cpuProbeNanos(),
             roundTrips.takeLatencyMicros().orElse(HealthReport.SpeedSample.UNMEASURED),
             (int) (hostTimes.runningNanos() / nanosInAPercent),
-            (int) (hostTimes.heldUpNanos() / nanosInAPercent));
+            (int) (hostTimes.heldUpNanos() / nanosInAPercent),
+answerTimes.takeMeanMicros().orElse(HealthReport.SpeedSample.UNMEASURED));
     openWindow(total, hostTotal);
   }
 

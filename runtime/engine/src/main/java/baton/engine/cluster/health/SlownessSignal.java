@@ -1,5 +1,6 @@
 package baton.engine.cluster.health;
 
+import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.wire.HealthReport;
 import baton.engine.cluster.wire.HealthReport.SpeedSample;
 import baton.engine.cluster.wire.RoundTrips;
@@ -108,6 +109,32 @@ enum SlownessSignal {
     @Override
     double addedMillis(HealthReport report, double median) {
       return (slowness(report) - median) / 1_000;
+    }
+  },
+
+  /**
+   * It leads, and its round trips take long, be that for its network, its machine or its thread.
+   * Every request waits for several of them. Only the lead is taken from it (journal page 692).
+   */
+  SLOW_LEADER(3, 3) {
+    private static final int ROUND_TRIPS_OF_A_REQUEST = 5;
+
+    @Override
+    double slowness(HealthReport report) {
+      return report.speed().answerMicros();
+    }
+
+    @Override
+    boolean matters(HealthReport report) {
+      long micros = report.speed().answerMicros();
+      return report.worker() == BroadcastTree.LEADER
+          && micros != SpeedSample.UNMEASURED
+          && micros > RoundTrips.HARMLESS_MICROS;
+    }
+
+    @Override
+    double addedMillis(HealthReport report, double median) {
+      return ROUND_TRIPS_OF_A_REQUEST * (slowness(report) - median) / 1_000;
     }
   },
 

@@ -1,5 +1,8 @@
 package baton.engine.cluster.health;
 
+import java.util.Map;
+import java.util.Comparator;
+import java.util.stream.Collectors;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.health.SlownessComparison.Finding;
 import baton.engine.cluster.layout.BroadcastTree;
@@ -27,7 +30,7 @@ import java.util.function.BooleanSupplier;
  * Runs on the leader, and finds the members that hold the others up. One that is far slower than
  * the median sheds its work by a planned change, and gets work back when it is well. It is
  * dismissed only if that change stalls. So is one that alone cannot reach the log, or whose disk
- * makes no progress. Trouble that all members share costs nobody its work.
+ * makes no progress. A slow leader of a grid only hands the lead on. Trouble that all members share costs nobody its work.
  */
 public final class StragglerDetector {
   /** Work that has waited this long may be waiting for a worker that cannot reach the log. */
@@ -48,11 +51,13 @@ public final class StragglerDetector {
   private final Telemetry telemetry;
   private final MemberChannel channel;
   private final Dismissals dismissals;
+  private final Dismissals handovers;
   private final StandbyCoverage coverage;
   private final Reconfigurator reconfigurator;
   private final StalledMembers stalledMembers;
   private final SlownessComparison comparison;
   private final WaitAccounts accounts;
+  private final WaitAccounts leaderAccounts;
   private final BooleanSupplier isClusterBusy;
   private final Periodic turn;
   private final Periodic probeTurn;
@@ -72,6 +77,7 @@ public final class StragglerDetector {
       Telemetry telemetry,
       MemberChannel channel,
       Dismissals dismissals,
+      Dismissals handovers,
       BooleanSupplier isClusterBusy,
       StandbyCoverage coverage,
       Reconfigurator reconfigurator) {
@@ -80,6 +86,7 @@ public final class StragglerDetector {
     this.telemetry = telemetry;
     this.channel = channel;
     this.dismissals = dismissals;
+    this.handovers = handovers;
     this.coverage = coverage;
     int workerCount = channel.roster().size();
     stalledMembers = new StalledMembers(settings, clock, workerCount);
@@ -90,6 +97,7 @@ public final class StragglerDetector {
     slownessMillis = settings.slownessMillis();
     comparison = new SlownessComparison(workerCount);
     accounts = new WaitAccounts(slownessMillis, clock.now());
+    leaderAccounts = new WaitAccounts(slownessMillis, clock.now());
     this.isClusterBusy = isClusterBusy;
     waitingSince = clock.now();
   }
@@ -143,9 +151,14 @@ public final class StragglerDetector {
     if (!slow.isEmpty()) {
       dismissIfSheddingStalls();
     } else if (turn.isDue(periodMillis) || all.stream().anyMatch(SlownessSignal.PAUSED::matters)) {
-      List<Finding> findings = comparison.examine(all, trustedSignals(isReplayAdvancing));
-      if (areWorthAChange(findings)) {
-        chooseAmong(findings);
+      Map<Boolean, List<Finding>> byLead =
+          comparison.examine(all, trustedSignals(isReplayAdvancing)).stream()
+              .collect(Collectors.partitioningBy(each -> each.signal() == SlownessSignal.SLOW_LEADER));
+      if (leaderAccounts.areWorthAChange(byLead.get(true), clock.now())) {
+        handLeadOn(byLead.get(true).getFirst(), all);
+      }
+      if (areWorthAChange(byLead.get(false))) {
+        chooseAmong(byLead.get(false));
       }
       all.stream()
           .filter(each -> channel.roster().isResting(each.worker()))
@@ -180,7 +193,8 @@ public final class StragglerDetector {
 
   /**
    * A replay gives one worker all the work, and its successor would only start again. A worker of
-   * 0.3.1 reports no pauses, and beside it any other would look slow.
+   * 0.3.1 reports no pauses, and beside it any other would look slow. A small cluster's leader is also a host, and so
+   * may be merely busy.
    */
   private Set<SlownessSignal> trustedSignals(boolean isReplayAdvancing) {
     Set<SlownessSignal> signals = EnumSet.allOf(SlownessSignal.class);
@@ -189,6 +203,11 @@ public final class StragglerDetector {
     }
     if (isReplayAdvancing || channel.roster().version() < ClusterVersion.V0_4_0) {
       signals.remove(SlownessSignal.PAUSED);
+    }
+    if (isReplayAdvancing
+        || channel.roster().version() < ClusterVersion.V0_4_1
+        || channel.tree().isFlat()) {
+      signals.remove(SlownessSignal.SLOW_LEADER);
     }
     return signals;
   }
@@ -203,6 +222,27 @@ public final class StragglerDetector {
         || PlacementPlanner.allowsRest(channel.roster().size())
         || (!isClusterBusy.getAsBoolean()
             && findings.stream().anyMatch(each -> each.signal() == SlownessSignal.PAUSED));
+  }
+
+  /**
+   * The quickest member changes places with the leader. That is none of the leader's neighbours,
+   * whose places have more work than others.
+   */
+  private void handLeadOn(Finding finding, List<HealthReport> all) {
+    Roster roster = channel.roster();
+    if (!handovers.allows(roster.member(BroadcastTree.LEADER)) || reconfigurator.readyPlan().isPresent()) {
+      return;
+    }
+    List<Integer> neighbours = channel.tree().neighboursOf(BroadcastTree.LEADER);
+    all.stream()
+        .filter(each -> !neighbours.contains(each.worker()))
+        .filter(each -> finding.signal().slowness(each) <= finding.median())
+        .min(Comparator.comparingDouble(finding.signal()::slowness))
+        .ifPresent(
+            quickest -> {
+              explain(finding);
+              reconfigurator.handLeadTo(quickest.worker());
+            });
   }
 
   private void chooseAmong(List<Finding> findings) {

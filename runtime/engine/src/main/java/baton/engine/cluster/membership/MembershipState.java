@@ -1,5 +1,8 @@
 package baton.engine.cluster.membership;
 
+import java.util.List;
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -43,6 +46,7 @@ public final class MembershipState {
   private final ClusterMember self;
   private final WorkerClock clock;
   private final Dismissals dismissals;
+  private final Dismissals handovers;
   private final Rests rests;
   private final BrokenLinks brokenLinks;
   private final JoinBans joinBans;
@@ -54,6 +58,7 @@ public final class MembershipState {
   private int recentExits;
   private int recentSlowExits;
   private LifecycleEvent dismissal;
+  private ClusterMember lastLeader;
   private SeenLeaderProbe leaderProbe;
   private boolean hasLedInVain;
   private boolean hasFailedAsLeader;
@@ -64,6 +69,7 @@ public final class MembershipState {
     this.self = self;
     this.clock = clock;
     dismissals = new Dismissals(clock);
+    handovers = new Dismissals(clock);
     rests = new Rests(self, clock, dismissals, silenceLimit::hasLatelyBeenBusy);
     brokenLinks = new BrokenLinks(clock);
     joinBans = new JoinBans(clock);
@@ -71,6 +77,19 @@ public final class MembershipState {
 
   public Dismissals dismissals() {
     return dismissals;
+  }
+
+  /** The leaders that have lost only the lead. */
+  public Dismissals handovers() {
+    return handovers;
+  }
+
+  /** Call it for each generation that this worker enters. */
+  public void noteLeaderOf(Roster roster) {
+    if (lastLeader != null && roster.indexOf(lastLeader) > BroadcastTree.LEADER) {
+      handovers.add(List.of(lastLeader));
+    }
+    lastLeader = roster.member(BroadcastTree.LEADER);
   }
 
   public Rests rests() {

@@ -197,6 +197,11 @@ public final class Reconfigurator {
     resting.remove(roster.member(worker));
   }
 
+  /** Plans a generation in which that member and the leader have changed places. */
+  public void handLeadTo(int worker) {
+    planAtOnce(roster.ledBy(worker));
+  }
+
   /** Sees to it that a new generation begins, even if nothing changes. */
   public void renew() {
     planAtOnce(roster);

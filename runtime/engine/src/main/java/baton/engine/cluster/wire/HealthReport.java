@@ -24,6 +24,8 @@ public record HealthReport(
    * @param diskBehindPercent with a snapshot waiting for nothing but this worker's disk
    * @param latencyMicros to its peers, by {@link RoundTrips}, or {@link #UNMEASURED}
    * @param hostRunningPercent as {@code runningPercent}, but of its host's thread and not its own
+   * @param answerMicros a hint: how long its own thread usually waits for the answer to a ping, or
+   *     {@link #UNMEASURED}. It is zero from a worker of 0.4.0
    */
   public record SpeedSample(
       @Tag(1) int window,
@@ -33,7 +35,8 @@ public record HealthReport(
       @Tag(5) long cpuProbeNanos,
       @Tag(6) long latencyMicros,
       @Tag(7) int hostRunningPercent,
-      @Tag(8) int hostHeldUpPercent) {
+      @Tag(8) int hostHeldUpPercent,
+@Tag(9) long answerMicros) {
     public static final long UNMEASURED = Long.MAX_VALUE;
   }
 

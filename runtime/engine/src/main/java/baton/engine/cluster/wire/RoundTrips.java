@@ -1,5 +1,6 @@
 package baton.engine.cluster.wire;
 
+import java.util.function.ToLongFunction;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
@@ -41,16 +42,25 @@ public final class RoundTrips {
 
   /** Over the peers that have answered since the last call. Empty if those are too few. */
   public OptionalLong takeLatencyMicros() {
-    long[] min =
+    return take(Collections::min);
+  }
+
+  /** Likewise, but by each peer's mean, which also shows what delays only some pings. */
+  public OptionalLong takeMeanMicros() {
+    return take(samples -> samples.stream().mapToLong(Long::longValue).sum() / SAMPLE_COUNT);
+  }
+
+  private OptionalLong take(ToLongFunction<ArrayDeque<Long>> figureOfAPeer) {
+    long[] figures =
         heard.stream()
             .map(samplesByPeer::get)
             .filter(samples -> samples.size() == SAMPLE_COUNT)
-            .mapToLong(Collections::min)
+            .mapToLong(figureOfAPeer)
             .sorted()
             .toArray();
     heard.clear();
-    return min.length < minPeerCount
+    return figures.length < minPeerCount
         ? OptionalLong.empty()
-        : OptionalLong.of(min[(min.length - 1) / 2]);
+        : OptionalLong.of(figures[(figures.length - 1) / 2]);
   }
 }
