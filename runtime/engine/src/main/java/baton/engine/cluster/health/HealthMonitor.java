@@ -43,7 +43,16 @@ public final class HealthMonitor {
   private final long periodMillis;
   private final Map<Integer, HealthReport> subtree = new TreeMap<>();
   private HealthReport.SpeedSample speed =
-      new HealthReport.SpeedSample(0, 0, 0, 0, 0, HealthReport.SpeedSample.UNMEASURED, 0, 0, HealthReport.SpeedSample.UNMEASURED);
+      new HealthReport.SpeedSample(
+          0,
+          0,
+          0,
+          0,
+          0,
+          HealthReport.SpeedSample.UNMEASURED,
+          0,
+          0,
+          HealthReport.SpeedSample.UNMEASURED);
   private boolean hadLogTrouble;
   private long lastPausesMillis;
 
@@ -158,7 +167,7 @@ public final class HealthMonitor {
             roundTrips.takeLatencyMicros().orElse(HealthReport.SpeedSample.UNMEASURED),
             (int) (hostTimes.runningNanos() / nanosInAPercent),
             (int) (hostTimes.heldUpNanos() / nanosInAPercent),
-answerTimes.takeMeanMicros().orElse(HealthReport.SpeedSample.UNMEASURED));
+            answerTimes.takeMeanMicros().orElse(HealthReport.SpeedSample.UNMEASURED));
     openWindow(total, hostTotal);
   }
 

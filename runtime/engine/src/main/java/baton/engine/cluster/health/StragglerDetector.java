@@ -1,8 +1,5 @@
 package baton.engine.cluster.health;
 
-import java.util.Map;
-import java.util.Comparator;
-import java.util.stream.Collectors;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.health.SlownessComparison.Finding;
 import baton.engine.cluster.layout.BroadcastTree;
@@ -19,18 +16,22 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.HealthReport;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Runs on the leader, and finds the members that hold the others up. One that is far slower than
  * the median sheds its work by a planned change, and gets work back when it is well. It is
  * dismissed only if that change stalls. So is one that alone cannot reach the log, or whose disk
- * makes no progress. A slow leader of a grid only hands the lead on. Trouble that all members share costs nobody its work.
+ * makes no progress. A slow leader of a grid only hands the lead on. Trouble that all members share
+ * costs nobody its work.
  */
 public final class StragglerDetector {
   /** Work that has waited this long may be waiting for a worker that cannot reach the log. */
@@ -153,7 +154,8 @@ public final class StragglerDetector {
     } else if (turn.isDue(periodMillis) || all.stream().anyMatch(SlownessSignal.PAUSED::matters)) {
       Map<Boolean, List<Finding>> byLead =
           comparison.examine(all, trustedSignals(isReplayAdvancing)).stream()
-              .collect(Collectors.partitioningBy(each -> each.signal() == SlownessSignal.SLOW_LEADER));
+              .collect(
+                  Collectors.partitioningBy(each -> each.signal() == SlownessSignal.SLOW_LEADER));
       if (leaderAccounts.areWorthAChange(byLead.get(true), clock.now())) {
         handLeadOn(byLead.get(true).getFirst(), all);
       }
@@ -193,8 +195,8 @@ public final class StragglerDetector {
 
   /**
    * A replay gives one worker all the work, and its successor would only start again. A worker of
-   * 0.3.1 reports no pauses, and beside it any other would look slow. A small cluster's leader is also a host, and so
-   * may be merely busy.
+   * 0.3.1 reports no pauses, and beside it any other would look slow. A small cluster's leader is
+   * also a host, and so may be merely busy.
    */
   private Set<SlownessSignal> trustedSignals(boolean isReplayAdvancing) {
     Set<SlownessSignal> signals = EnumSet.allOf(SlownessSignal.class);
@@ -230,7 +232,8 @@ public final class StragglerDetector {
    */
   private void handLeadOn(Finding finding, List<HealthReport> all) {
     Roster roster = channel.roster();
-    if (!handovers.allows(roster.member(BroadcastTree.LEADER)) || reconfigurator.readyPlan().isPresent()) {
+    if (!handovers.allows(roster.member(BroadcastTree.LEADER))
+        || reconfigurator.readyPlan().isPresent()) {
       return;
     }
     List<Integer> neighbours = channel.tree().neighboursOf(BroadcastTree.LEADER);

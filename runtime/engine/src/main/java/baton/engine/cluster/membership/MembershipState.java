@@ -1,13 +1,13 @@
 package baton.engine.cluster.membership;
 
-import java.util.List;
+import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.BroadcastTree;
-import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.SilenceLimit;
+import java.util.List;
 import java.util.Optional;
 
 /**

@@ -36,7 +36,7 @@ public record HealthReport(
       @Tag(6) long latencyMicros,
       @Tag(7) int hostRunningPercent,
       @Tag(8) int hostHeldUpPercent,
-@Tag(9) long answerMicros) {
+      @Tag(9) long answerMicros) {
     public static final long UNMEASURED = Long.MAX_VALUE;
   }
 

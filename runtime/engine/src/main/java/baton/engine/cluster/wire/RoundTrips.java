@@ -1,6 +1,5 @@
 package baton.engine.cluster.wire;
 
-import java.util.function.ToLongFunction;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /**
  * The network latency between this worker and its peers. A busy host delays some pings and a slow

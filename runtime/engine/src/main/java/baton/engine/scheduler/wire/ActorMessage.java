@@ -267,6 +267,10 @@ public sealed interface ActorMessage {
    * @param batchPositions where each of its batches begins
    */
   record Committed(
-      long settledPosition, long timeMillis, long orderedCount, int sealerCount, long[] batchPositions)
+      long settledPosition,
+      long timeMillis,
+      long orderedCount,
+      int sealerCount,
+      long[] batchPositions)
       implements ToOrigin {}
 }
