@@ -23,6 +23,8 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Old units in an ended run's result, and in code that 0.4.0 had kept](deploy-old-values-that-nobody-judged.md)
 - [A move handed an answer to a wait for another type](deploy-answer-of-another-type.md)
 - [A constructor changed a new field through a callback](deploy-new-field-changed-by-a-callback.md)
+- [Partly open: stored keys were missed after an accepted deploy](deploy-keys-that-made-up-calls-missed.md)
+- [A small field overfilled an entity, and a slow order held up a review](deploy-small-fields-and-slow-orders.md)
 - [A moved run went back to its old code](releases-2-move-was-never-stored.md)
 - [The migration of a merged branch never ran](releases-3-number-used-twice.md)
 - [A migration made two objects of one, and passed over constants](releases-9-one-object-became-two.md)

@@ -34,6 +34,7 @@ import baton.review.upgrade.StoredSchema;
 import baton.review.upgrade.Upgrade;
 import baton.review.upgrade.UsedResults;
 import baton.review.upgrade.Version;
+import baton.steps.Limits;
 import baton.steps.calls.OldEffectNames;
 import baton.steps.program.DeployHistory;
 import baton.steps.program.Program;
@@ -81,19 +82,21 @@ public final class Compatibility {
   /** The same as the next, for a caller that has not read the state. No kept code is dropped. */
   public static Review review(
       byte[] presentJar, byte[] newJar, BitSet storedKinds, AcceptedLosses consent) {
-    return review(presentJar, newJar, storedKinds, () -> storedKinds, consent);
+    return review(
+        presentJar, newJar, storedKinds, StoredState.unread(storedKinds), Limits.DEFAULT, consent);
   }
 
   /**
    * What would come of replacing the jar that runs now by a jar from the compiler.
    *
-   * @param kindsInUse as for {@link KeptRuns}
+   * @param limits the cluster's
    */
   public static Review review(
       byte[] presentJar,
       byte[] newJar,
       BitSet everStored,
-      Supplier<BitSet> kindsInUse,
+      StoredState state,
+      Limits limits,
       AcceptedLosses consent) {
     CompiledProgram present = CompiledProgram.load(presentJar, false);
     CompiledProgram compiled = CompiledProgram.load(newJar, false);
@@ -113,7 +116,7 @@ public final class Compatibility {
     Version presentVersion = versionOf(present);
     List<MeaningChange> meanings = MeaningChange.between(presentVersion, versionOf(compiled));
     KeptRuns runs =
-        new KeptRuns(presentJar, present, newJar, everStored, kindsInUse, meanings, consent);
+        new KeptRuns(presentJar, present, newJar, everStored, state::kindsInUse, meanings, consent);
     if (!runs.obstaclesToLinking().isEmpty()) {
       return new Review(List.of(), runs.obstaclesToLinking(), newJar, SearchPlan.NONE);
     }
@@ -161,16 +164,15 @@ public final class Compatibility {
     HashChanges hashes = metered(next, () -> upgrade.hashChanges(consent));
     List<String> binarySearches = metered(next, () -> upgrade.obstaclesToSearches(consent));
     List<String> walks = metered(next, () -> upgrade.obstaclesToWalks(consent));
+    LargeInitialValues large = changes.initialValues().thatNeedASearch(limits, state::hasFormOver);
     SearchPlan search =
-        runs.guarding(
-            metered(next, () -> upgrade.searchPlan(consent, changes.largeInitialValues())),
-            next.codecs());
+        runs.guarding(metered(next, () -> upgrade.searchPlan(consent, large)), next.codecs());
     Map<String, byte[]> added =
         inherited(retired, changes.dictionary(), upgrade.nextHistory(present.catalogue()));
     added.put(OldEffectNames.RESOURCE, OldEffectNames.toBytes(upgrade.nextOldEffectNames()));
     added.put(CodeGraph.RESOURCE, hashes.nextGraph().toBytes());
     added.put(HashChanges.RESOURCE, hashes.toBytes());
-    added.put(LargeInitialValues.RESOURCE, changes.largeInitialValues().toBytes());
+    added.put(LargeInitialValues.RESOURCE, large.toBytes());
     boolean isRecompilation = present.isOfEarlierCompiler() && !isEdited(present, compiled);
     added.put(
         LastDeploy.RESOURCE,
@@ -216,7 +218,8 @@ public final class Compatibility {
             .flatMap(List::stream)
             .toList(),
         refusals.isEmpty() && isEdited(present, compiled) && !present.isOutdated()
-            ? misplacedKeys(present, new JarLoader(unpacked, added), storedKinds).obstacles(consent)
+            ? misplacedKeys(present, new JarLoader(unpacked, added), storedKinds)
+                .obstacles(consent, state::fill)
             : refusals,
         code,
         search,

@@ -2,6 +2,7 @@ package baton.testkit;
 
 import baton.abi.jar.JarLoader;
 import baton.review.Compatibility;
+import baton.review.StateInMemory;
 import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.Review;
 import baton.review.upgrade.StateTrial;
@@ -47,7 +48,8 @@ final class Versions {
             jar,
             compiled,
             storedKinds,
-            () -> kindsIn(state, present),
+            new StateInMemory(present, formsOf(state)),
+            Limits.DEFAULT,
             new AcceptedLosses(dropped, false));
     List<String> obstacles = new ArrayList<>(review.obstacles());
     if (obstacles.isEmpty() && !review.search().isEmpty()) {
@@ -61,11 +63,11 @@ final class Versions {
     return new Deployed(Programs.load(jar), review.changes(), List.of());
   }
 
-  private static BitSet kindsIn(Map<EntityName, byte[]> state, Program present) {
-    BitSet kinds = new BitSet();
-    Program.KindReader reader = present.newLiveKindReader();
-    state.forEach((name, form) -> kinds.or(reader.kindsIn(name.type().name(), name.key(), form)));
-    return kinds;
+  private static List<StateInMemory.Form> formsOf(Map<EntityName, byte[]> state) {
+    List<StateInMemory.Form> forms = new ArrayList<>();
+    state.forEach(
+        (name, form) -> forms.add(new StateInMemory.Form(name.type().name(), name.key(), form)));
+    return forms;
   }
 
   private static Optional<String> obstacleIn(

@@ -79,14 +79,24 @@ public abstract class ArgumentGenerator {
                   .map(key -> key.startsWith("\"") ? key : quote(key))
                   .map(name -> name + ": " + part.apply(shape.element())),
               "}");
-      case RECORD, PLAIN ->
-          join(
-              "{",
-              shape.fields().stream()
-                  .map(each -> quote(each.name()) + ": " + part.apply(each.shape())),
-              "}");
-      case VOID, SEALED, SOME_ENTITY -> "null";
+      case RECORD, PLAIN -> join("{", membersOf(shape, part), "}");
+      case SEALED -> variantOf(shape, part);
+      case VOID, SOME_ENTITY -> "null";
     };
+  }
+
+  private static Stream<String> membersOf(Shape shape, Function<Shape, String> part) {
+    return shape.fields().stream()
+        .map(each -> quote(each.name()) + ": " + part.apply(each.shape()));
+  }
+
+  private String variantOf(Shape shape, Function<Shape, String> part) {
+    if (shape.variants().isEmpty()) {
+      return "null";
+    }
+    String name = anyOf(List.copyOf(shape.variants().keySet()));
+    Stream<String> type = Stream.of(quote(Shape.TYPE_MEMBER) + ": " + quote(name));
+    return join("{", Stream.concat(type, membersOf(shape.variants().get(name), part)), "}");
   }
 
   private Stream<String> several(Shape shape, Function<Shape, String> part) {

@@ -14,18 +14,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 
-/**
- * Makes up calls from the signatures of workflows. Their words and numbers come from a small pool,
- * so that one call asks for what another has stored, and so that they can be recognised in a state.
- */
+/** Makes up calls from the signatures of workflows. */
 final class CallGenerator extends ArgumentGenerator {
-  /** They sort differently by letter, by case and by length. None contains another. */
-  private static final List<String> WORDS =
-      List.of("kiwi", "apricot", "Damson", "fig", "nectarine", "Pear", "tangerine", "yuzu");
-
-  /** Counts and sums seldom hit these by chance. */
-  private static final List<Integer> NUMBERS = List.of(7, 19, 44, 83, 166, 523, 2311);
-
+  private final ArgumentPool pool;
   private final Duration longestPause;
   private long timeMillis = Instant.parse("2025-01-01T12:00:00Z").toEpochMilli();
 
@@ -36,18 +27,10 @@ final class CallGenerator extends ArgumentGenerator {
   private boolean hasSmallNumbers;
 
   /** The pause before each call is of any magnitude up to the longest. */
-  CallGenerator(long seed, Duration longestPause) {
+  CallGenerator(long seed, Duration longestPause, ArgumentPool pool) {
     super(new Random(seed));
     this.longestPause = longestPause;
-  }
-
-  /** The pool's values that this stored value is or contains. */
-  static List<?> argumentsIn(Object value) {
-    return switch (value) {
-      case String text -> WORDS.stream().filter(text::contains).toList();
-      case Number number -> NUMBERS.stream().filter(n -> n == number.doubleValue()).toList();
-      default -> List.of();
-    };
+    this.pool = pool;
   }
 
   /** It prefers the entities that exist, so that most calls get somewhere. */
@@ -69,25 +52,25 @@ final class CallGenerator extends ArgumentGenerator {
 
   @Override
   protected String word() {
-    return anyOf(WORDS);
+    return anyOf(pool.words());
   }
 
   @Override
   protected int number() {
-    return hasSmallNumbers || random.nextInt(5) == 0 ? random.nextInt(4) : anyOf(NUMBERS);
+    return hasSmallNumbers || random.nextInt(5) == 0 ? random.nextInt(4) : anyOf(pool.numbers());
   }
 
   @Override
   protected String text(boolean isLikelyAKey) {
     return !keysByType.isEmpty() && random.nextInt(4) < (isLikelyAKey ? 3 : 1)
         ? keyOf(anyOf(List.copyOf(keysByType.keySet())))
-        : anyOf(WORDS);
+        : anyOf(pool.words());
   }
 
   /** Most calls name the oldest entity, so that it comes to hold several keys. */
   @Override
   protected String keyOf(String typeName) {
-    List<String> keys = keysByType.getOrDefault(typeName, WORDS);
+    List<String> keys = keysByType.getOrDefault(typeName, pool.words());
     return random.nextInt(3) > 0 ? keys.getFirst() : anyOf(keys);
   }
 }

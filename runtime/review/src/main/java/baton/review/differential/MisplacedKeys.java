@@ -1,9 +1,12 @@
 package baton.review.differential;
 
 import baton.Entity;
+import baton.abi.run.CompiledProgram;
+import baton.abi.run.Sandbox;
 import baton.review.differential.ScratchHost.EntityName;
 import baton.review.differential.ScratchHost.Result;
 import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.LargeInitialValues;
 import baton.review.upgrade.StoredFormCheck;
 import baton.review.upgrade.StoredPaths;
 import baton.steps.Limits;
@@ -19,8 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -30,12 +35,14 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>The two states hold the same values in the fields that both versions have, but in other
  *       places. So a new field, or a number from a new formula, is never the reason.
- *   <li>A workflow answers alike under each version on its own state, and otherwise under the new
+ *   <li>A workflow nearly always answers alike under each version on its own state, and otherwise under the new
  *       one on the old state. So the difference is not what the edit meant.
  *   <li>It still does so once the entities' new fields are filled, as {@code baton each} may do.
  * </ul>
  *
- * <p>The calls are seeded, so two jars always get the same verdict.
+ * <p>Made-up arguments do not get past a check of their format, nor to code that only a large
+ * structure needs. So further histories have stored keys as arguments, or begin with stored
+ * entities. The calls are seeded, so the same jars and state always get the same verdict.
  */
 public final class MisplacedKeys {
   private static final String CONSENT = ".keyPlacement";
@@ -44,13 +51,20 @@ public final class MisplacedKeys {
   private static final Pattern OTHER_CONSENTS =
       Pattern.compile(".*\\.(search|binarySearch|compareTo|equals|hashCode)");
 
-  /** One for each history. */
+  /** The histories take them in turn. */
   private static final List<Duration> LONGEST_PAUSES =
       List.of(Duration.ZERO, Duration.ofDays(30), Duration.ofMinutes(10), Duration.ZERO);
 
   private static final int WRITES_FOR_A_WORKFLOW = 12;
   private static final int QUERIES_FOR_A_WORKFLOW = 32;
   private static final int MAX_CALLS_IN_A_PHASE = 1_000;
+
+  /**
+   * Keys that collide make the two versions differ now and then, though the edit did not mean it.
+   */
+  private static final long MISSES_FOR_A_DIFFERENCE = 32;
+
+  private static final int VALUES_OF_AN_ENTITY = 200;
   private static final int MAX_PLACES = 50_000;
   private static final int MAX_OVERRUNS_FOR_A_WORKFLOW = 16;
 
@@ -59,14 +73,35 @@ public final class MisplacedKeys {
 
   /** Where a string or a primitive is stored. */
   private record Place(String entityKey, long path, Object value) {
-    Stream<Place> arguments() {
-      return CallGenerator.argumentsIn(value).stream()
-          .map(each -> new Place(entityKey, path, each));
+    Stream<Place> arguments(ArgumentPool pool) {
+      return pool.argumentsIn(value).stream().map(each -> new Place(entityKey, path, each));
+    }
+  }
+
+  /** How some calls are generated, and the state that they begin with. */
+  private record History(
+      int seed,
+      int callsForAWorkflow,
+      Duration longestPause,
+      ArgumentPool pool,
+      Map<EntityName, byte[]> start) {
+    static History numbered(int number, ArgumentPool pool, Map<EntityName, byte[]> start) {
+      int turn = (number - 1) % LONGEST_PAUSES.size();
+      return new History(
+          number, (turn + 1) * WRITES_FOR_A_WORKFLOW, LONGEST_PAUSES.get(turn), pool, start);
     }
   }
 
   /** The states that the two versions make of the same calls. */
-  private record States(Map<EntityName, byte[]> old, Map<EntityName, byte[]> next) {}
+  private record States(Map<EntityName, byte[]> old, Map<EntityName, byte[]> next) {
+    /** Without the stored entities that no call has visited, whose one form is in both. */
+    States visited() {
+      States visited = new States(new LinkedHashMap<>(old), new LinkedHashMap<>(next));
+      visited.old.keySet().removeIf(name -> old.get(name) == next.get(name));
+      visited.next.keySet().removeIf(name -> old.get(name) == next.get(name));
+      return visited;
+    }
+  }
 
   private record Miss(String typeName, GeneratedCall call, String expected, String actual) {
     String sentence() {
@@ -83,10 +118,14 @@ public final class MisplacedKeys {
   private final Map<Endpoint, Integer> overrunCounts = new HashMap<>();
   private final Map<Endpoint, Long> workInPhase = new HashMap<>();
 
-  /** Those that answer differently even if each version has its own state. */
-  private final Set<Endpoint> editedWorkflows = new HashSet<>();
+  /** How often each workflow has answered differently even with each version on its own state. */
+  private final Map<Endpoint, Integer> differenceCounts = new HashMap<>();
 
+  private final List<History> tried = new ArrayList<>();
   private final List<Miss> misses = new ArrayList<>();
+
+  /** Many histories together get no more than the first few. */
+  private long maxWorkInPhase;
 
   /** Both programs must be private copies, since each notes the kinds that the trial stores. */
   public MisplacedKeys(Program old, Program reviewed, StoredPaths paths) {
@@ -98,41 +137,115 @@ public final class MisplacedKeys {
   }
 
   /** A sentence for each class of entities whose keys would be missed. */
-  public List<String> obstacles(AcceptedLosses consent) {
+  public List<String> obstacles(AcceptedLosses consent, Consumer<StoredSample> sampler) {
     if (consent.dropped().stream().anyMatch(OTHER_CONSENTS.asMatchPredicate())) {
       return List.of();
     }
-    tryHistories(consent, false);
+    List<String> obstacles = obstaclesIn(madeUpFrom(Map.of()), consent);
+    if (!obstacles.isEmpty()) {
+      return obstacles;
+    }
+    StoredSample sample = new StoredSample();
+    sampler.accept(sample);
+    Map<EntityName, byte[]> stored = sample.state();
+    if (stored.isEmpty()) {
+      return List.of();
+    }
+    obstacles = obstaclesIn(withKeysOf(ArgumentPool.of(readableValuesIn(stored))), consent);
+    // These come last, since a missed stored key makes a workflow look edited.
+    return obstacles.isEmpty() ? obstaclesIn(madeUpFrom(stored), consent) : obstacles;
+  }
+
+  private static List<History> madeUpFrom(Map<EntityName, byte[]> start) {
+    return IntStream.rangeClosed(1, LONGEST_PAUSES.size())
+        .mapToObj(number -> History.numbered(number, ArgumentPool.MADE_UP, start))
+        .toList();
+  }
+
+  private static List<History> withKeysOf(List<ArgumentPool> pools) {
+    int count = pools.isEmpty() ? 0 : Math.max(pools.size(), 2 * LONGEST_PAUSES.size());
+    return IntStream.range(0, count)
+        .mapToObj(i -> History.numbered(i + 1, pools.get(i % pools.size()), Map.of()))
+        .toList();
+  }
+
+  /**
+   * It removes the forms that either version cannot read, or that new fields would swell. A search
+   * of the state judges those.
+   */
+  private List<Object> readableValuesIn(Map<EntityName, byte[]> stored) {
+    LargeInitialValues large =
+        LargeInitialValues.fromBytes(nextProgram.resource(LargeInitialValues.RESOURCE));
+    Sandbox before = ((CompiledProgram) oldProgram).newSandbox();
+    List<Object> values = new ArrayList<>();
+    for (EntityName name : List.copyOf(stored.keySet())) {
+      byte[] form = stored.get(name);
+      if (!old.canRead(name, form)
+          || large
+              .obstacleIn(before, ScratchHost.MAX_STATE_BYTES, name.type(), name.key(), form)
+              .isPresent()
+          || !next.canRead(name, form)) {
+        stored.remove(name);
+      } else if (paths.covers(name.type())) {
+        values.add(name.key());
+        List<StoredPaths.Part> leaves = paths.leavesOf(next.decode(name, form));
+        ArgumentPool.spreadOver(leaves, VALUES_OF_AN_ENTITY)
+            .forEach(leaf -> values.add(leaf.value()));
+      }
+    }
+    return values;
+  }
+
+  private List<String> obstaclesIn(List<History> histories, AcceptedLosses consent) {
+    tried.addAll(histories);
+    maxWorkInPhase = MAX_WORK_IN_A_PHASE * LONGEST_PAUSES.size() / Math.max(1, histories.size());
+    misses.clear();
+    histories.forEach(history -> tryHistory(history, consent, false));
     if (!misses.isEmpty()) {
       // Any history may show that the edit was meant to change that workflow's answers.
-      tryHistories(consent, true);
+      misses.clear();
+      differenceCounts.clear();
+      tried.forEach(history -> tryHistory(history, consent, true));
     }
+    Map<Endpoint, Long> missCounts =
+        misses.stream()
+            .collect(Collectors.groupingBy(miss -> miss.call.workflow(), Collectors.counting()));
     Map<String, String> byType = new TreeMap<>();
-    misses.stream()
-        .filter(miss -> !editedWorkflows.contains(miss.call.workflow()))
-        .forEach(miss -> byType.putIfAbsent(miss.typeName, miss.sentence()));
+    for (Miss miss : misses) {
+      Endpoint workflow = miss.call.workflow();
+      if (missCounts.get(workflow)
+          > MISSES_FOR_A_DIFFERENCE * differenceCounts.getOrDefault(workflow, 0)) {
+        byType.putIfAbsent(miss.typeName, miss.sentence());
+      }
+    }
     return List.copyOf(byType.values());
   }
 
-  private void tryHistories(AcceptedLosses consent, boolean queriesAll) {
-    for (int number = 1; number <= LONGEST_PAUSES.size(); number++) {
-      CallGenerator generator = new CallGenerator(number, LONGEST_PAUSES.get(number - 1));
-      try {
-        States states = build(generator, number * WRITES_FOR_A_WORKFLOW);
-        Set<String> suspects = suspectTypesIn(states);
-        suspects.removeIf(type -> consent.dropped().contains(type + CONSENT));
-        if (queriesAll || !suspects.isEmpty()) {
-          query(generator, states, suspects);
-        }
-      } catch (RuntimeException failure) {
-        // It shows nothing, and the deploy may be the very repair of what has failed.
-        assert failure instanceof UnreadableState : failure;
+  private void tryHistory(History history, AcceptedLosses consent, boolean queriesAll) {
+    CallGenerator generator = new CallGenerator(history.seed, history.longestPause, history.pool);
+    overrunCounts.clear();
+    try {
+      States states =
+          new States(new LinkedHashMap<>(history.start), new LinkedHashMap<>(history.start));
+      Set<String> suspects = build(generator, history.callsForAWorkflow, states, history.pool);
+      suspects.removeIf(type -> consent.dropped().contains(type + CONSENT));
+      if (queriesAll || !suspects.isEmpty()) {
+        query(generator, states, suspects);
       }
+    } catch (RuntimeException failure) {
+      // It shows nothing, and the deploy may be the very repair of what has failed.
+      assert failure instanceof UnreadableState : failure;
     }
   }
 
-  private States build(CallGenerator generator, int callsForAWorkflow) {
-    States states = new States(new LinkedHashMap<>(), new LinkedHashMap<>());
+  /**
+   * Returns the suspect types. It looks whenever the count of changes has doubled, since keys that
+   * share a place or a part make two large states differ in their values too.
+   */
+  private Set<String> build(
+      CallGenerator generator, int callsForAWorkflow, States states, ArgumentPool pool) {
+    Set<String> suspects = new HashSet<>();
+    int changeCount = 0;
     List<Endpoint> writers =
         oldProgram.catalogue().workflows().stream().filter(each -> !each.isReadOnly()).toList();
     workInPhase.clear();
@@ -142,15 +255,20 @@ public final class MisplacedKeys {
         Result was = run(old, call, states.old);
         Result now = was.hasCommitted() ? run(next, call, states.next) : was;
         if (now.hasCommitted() && !was.hasReplyOf(now)) {
-          editedWorkflows.add(call.workflow());
+          differenceCounts.merge(call.workflow(), 1, Integer::sum);
         }
         if (now.hasCommitted() && was.fitsIn(states.old) && now.fitsIn(states.next)) {
+          boolean changes = was.changes(states.old);
           was.applyTo(states.old);
           now.applyTo(states.next);
+          if (changes && Integer.bitCount(++changeCount) == 1) {
+            suspects.addAll(suspectTypesIn(states.visited(), pool));
+          }
         }
       }
     }
-    return states;
+    suspects.addAll(suspectTypesIn(states.visited(), pool));
+    return suspects;
   }
 
   private void query(CallGenerator generator, States states, Set<String> suspects) {
@@ -168,7 +286,7 @@ public final class MisplacedKeys {
       if (was.exceededLimit() || now.exceededLimit() || mixed.exceededLimit()) {
         continue;
       } else if (!was.hasReplyOf(now)) {
-        editedWorkflows.add(call.workflow());
+        differenceCounts.merge(call.workflow(), 1, Integer::sum);
       } else if (now.isAlreadyExists()) {
         continue; // A workflow that sets things up may be edited to make other entities.
       } else if (!mixed.hasReplyOf(now) && !next.run(call, filled).hasReplyOf(now)) {
@@ -183,9 +301,9 @@ public final class MisplacedKeys {
 
   /** An entity's twin is the one of its class that the next version made in the same turn. */
   private Map<EntityName, byte[]> withNewFieldsFilled(States states) {
-    Map<String, List<EntityName>> twins = namesByType(states.next);
+    Map<String, List<EntityName>> twins = namesByType(states.visited().next);
     Map<EntityName, byte[]> filled = new LinkedHashMap<>(states.old);
-    namesByType(states.old)
+    namesByType(states.visited().old)
         .forEach(
             (type, names) -> {
               List<EntityName> others = twins.getOrDefault(type, List.of());
@@ -211,7 +329,7 @@ public final class MisplacedKeys {
 
   private boolean isAffordable(GeneratedCall call, int workflowCount) {
     return overrunCounts.getOrDefault(call.workflow(), 0) < MAX_OVERRUNS_FOR_A_WORKFLOW
-        && workInPhase.getOrDefault(call.workflow(), 0L) < MAX_WORK_IN_A_PHASE / workflowCount;
+        && workInPhase.getOrDefault(call.workflow(), 0L) < maxWorkInPhase / workflowCount;
   }
 
   private Result run(ScratchHost host, GeneratedCall call, Map<EntityName, byte[]> state) {
@@ -227,13 +345,13 @@ public final class MisplacedKeys {
    * The classes of entities that hold the same values in other places. The real state must pass the
    * key check, so a generated one that does not says nothing about it.
    */
-  private Set<String> suspectTypesIn(States states) {
+  private Set<String> suspectTypesIn(States states, ArgumentPool pool) {
     Set<String> types = new HashSet<>();
     Map<String, List<Place>> after = placesByType(states.next);
     placesByType(states.old)
         .forEach(
             (type, before) -> {
-              if (isRearranged(before, after.getOrDefault(type, List.of()))) {
+              if (isRearranged(before, after.getOrDefault(type, List.of()), pool)) {
                 types.add(type);
               }
             });
@@ -248,12 +366,19 @@ public final class MisplacedKeys {
   }
 
   /** A bitmap holds no argument, and a map's key may hold one beside text that has changed. */
-  private static boolean isRearranged(List<Place> before, List<Place> after) {
-    return isPermuted(before, after) || isPermuted(argumentsIn(before), argumentsIn(after));
+  private static boolean isRearranged(List<Place> before, List<Place> after, ArgumentPool pool) {
+    Map<Object, List<Place>> was = argumentsIn(before, pool);
+    Map<Object, List<Place>> now = argumentsIn(after, pool);
+    return isPermuted(before, after)
+        || (before.size() == after.size()
+            && was.keySet().stream()
+                .anyMatch(each -> isPermuted(was.get(each), now.getOrDefault(each, List.of()))));
   }
 
-  private static List<Place> argumentsIn(List<Place> places) {
-    return places.stream().flatMap(Place::arguments).toList();
+  private static Map<Object, List<Place>> argumentsIn(List<Place> places, ArgumentPool pool) {
+    return places.stream()
+        .flatMap(place -> place.arguments(pool))
+        .collect(Collectors.groupingBy(Place::value));
   }
 
   private static boolean isPermuted(List<Place> before, List<Place> after) {

@@ -2,6 +2,7 @@ package baton.review.differential;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import baton.Abort;
 import baton.AlreadyExists;
 import baton.Entity;
 import baton.abi.Cell;
@@ -14,14 +15,17 @@ import baton.steps.Runner;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.ResultDetails;
 import baton.steps.program.Program;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Runs one version on entities that exist only in memory. No effect or timer leaves it. */
 final class ScratchHost implements Host {
+  static final int MAX_STATE_BYTES = 1 << 18;
+
   /** Far below the usual ones, so that no workflow can hold up its own repair. */
-  private static final Limits LIMITS = new Limits(200, 200, 200_000, 1 << 20, 1 << 16);
+  private static final Limits LIMITS = new Limits(200, 200, 200_000, 1 << 20, 2 * MAX_STATE_BYTES);
 
   private static final int MAX_ENTITIES = 500;
 
@@ -54,6 +58,11 @@ final class ScratchHost implements Host {
     boolean fitsIn(Map<EntityName, byte[]> state) {
       long newCount = visited.keySet().stream().filter(name -> !state.containsKey(name)).count();
       return state.size() + 2 * newCount <= MAX_ENTITIES;
+    }
+
+    boolean changes(Map<EntityName, byte[]> state) {
+      return visited.keySet().stream()
+          .anyMatch(name -> !Arrays.equals(visited.get(name), state.get(name)));
     }
 
     void applyTo(Map<EntityName, byte[]> state) {
@@ -112,6 +121,14 @@ final class ScratchHost implements Host {
         + Math.min(usage.allocatedBytes(), LIMITS.allocatedBytes())
         + usage.walkedBytes()
         + storedBytes;
+  }
+
+  boolean canRead(EntityName name, byte[] form) {
+    try {
+      return types.containsKey(name.type()) && decode(name, form) != null;
+    } catch (RuntimeException | Abort unreadable) {
+      return false;
+    }
   }
 
   Entity decode(EntityName name, byte[] form) {

@@ -97,7 +97,7 @@ public final class DeployChanges {
     return dictionary;
   }
 
-  public LargeInitialValues largeInitialValues() {
+  public LargeInitialValues initialValues() {
     return new LargeInitialValues(List.copyOf(large));
   }
 
@@ -354,7 +354,7 @@ public final class DeployChanges {
                 ? TypeDictionary.ADDED + name
                 : next.retired().storedName(successor, name);
         long bytes = recordInitialValue(type, storedName, field);
-        if (bytes > LargeInitialValues.MOST_UNSEARCHED_BYTES && !isEntity(type)) {
+        if (!isEntity(type)) {
           large.add(new LargeInitialValues.Added(fullName, type.getName(), bytes));
         }
         sentences.add(

@@ -137,9 +137,9 @@ public final class KeyCheck {
         || (areBothKnown && !was.distinctCounts().equals(now.distinctCounts()))) {
       return "one is no longer found, or two have become equal";
     } else if (isNew(Fault.FAILS, was, now)) {
-      return "comparing them now throws, or needs an entity or the request";
+      return "comparing them now throws, is too slow, or needs an entity or the request";
     } else if (fails && changedCodeOf(oldCollection) instanceof String className) {
-      return "%s has changed, and the effect cannot be tried, since comparing needs an entity or the request"
+      return "%s has changed, and the effect cannot be tried, since comparing needs an entity or the request, or is too slow"
           .formatted(className);
     }
     return null;

@@ -2,26 +2,40 @@ package baton.review.upgrade;
 
 import baton.abi.run.Sandbox;
 import baton.review.upgrade.CodeGraph.Ref;
+import baton.steps.Limits;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
- * The new fields whose initial values are large. Each stored object gets its own copy as it is
- * decoded, so an entity with very many of them could fill a heap.
+ * The new fields that have initial values. Each stored object gets its own copy as it is decoded,
+ * so an entity with very many of them could fill a heap.
  */
 public record LargeInitialValues(List<Added> fields) {
   /** A deploy adds this to the jar that it logs. */
   public static final String RESOURCE = "META-INF/baton/large-initial-values";
 
-  /** A field up to this size needs no search of the state, which a busy cluster may outrun. */
-  static final int MOST_UNSEARCHED_BYTES = 256;
+  /** Any entity that is stored during the review could grow too much by a field over this size. */
+  private static final int MOST_UNSEARCHED_BYTES = 256;
 
   /** A field, as a flag names it, with its class in the old version and the size of its value. */
   public record Added(String name, String className, long bytes) {}
+
+  /**
+   * All of these fields or none. A busy cluster may outrun a search, so small ones need it only if
+   * an entity is so large that it would pass its limit with an object in each of its bytes.
+   */
+  public LargeInitialValues thatNeedASearch(Limits limits, LongPredicate hasFormOver) {
+    long bytes = fields.stream().mapToLong(Added::bytes).sum();
+    boolean needsOne =
+        fields.stream().anyMatch(field -> field.bytes > MOST_UNSEARCHED_BYTES)
+            || (bytes > 0 && hasFormOver.test(limits.valueBytes() / (1 + bytes)));
+    return needsOne ? this : new LargeInitialValues(List.of());
+  }
 
   /** A {@link SearchPlan} that has one of these has every entity checked. */
   List<Ref> searchedClasses() {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** What the trials of an order have in common, whether within one entity or across many. */
 final class OrderTrials {
   static final String FAILS =
-      "the effect cannot be tried, since comparing throws, or needs an entity or the request";
+      "the effect cannot be tried, since comparing throws, or needs an entity or the request, or is too slow";
   static final String TOO_MANY =
       "the effect cannot be tried, since the state holds too many different ones";
 

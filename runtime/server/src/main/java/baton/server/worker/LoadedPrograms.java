@@ -4,6 +4,7 @@ import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.JarLoader;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.review.Compatibility;
+import baton.review.StoredState;
 import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.LastDeploy;
 import baton.review.upgrade.Review;
@@ -14,7 +15,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Loads compiled applications into this process. */
 class LoadedPrograms implements ProgramLoader {
@@ -73,10 +73,10 @@ class LoadedPrograms implements ProgramLoader {
       byte[] presentCode,
       byte[] nextCode,
       BitSet storedKinds,
-      Supplier<BitSet> kindsInUse,
+      StoredState state,
       AcceptedLosses consent) {
     JarLoader.requireRoomToDeploy(nextCode);
-    return Compatibility.review(presentCode, nextCode, storedKinds, kindsInUse, consent);
+    return Compatibility.review(presentCode, nextCode, storedKinds, state, limits, consent);
   }
 
   @Override

@@ -20,10 +20,17 @@ final class ProgramSandbox implements Sandbox {
   /** No visit ends here to empty an execution's lists, so it is replaced from time to time. */
   private static final int ENTITIES_FOR_AN_EXECUTION = 1_000;
 
+  /** Each attempt may have these. A comparison of keys seldom needs a hundredth of them. */
+  private static final long TURNS_FOR_AN_ATTEMPT = 10_000;
+
+  /** The attempts on one entity share these besides, so that slow code cannot hold up a review. */
+  private static final long SPARE_TURNS = 10 * Limits.DEFAULT.loopTurns();
+
   private final CompiledProgram program;
   private final Map<String, EntityType> types;
   private Execution execution;
   private long entityCount;
+  private long spareTurns = SPARE_TURNS;
 
   /** Whether code has failed part of the way, and may have left the execution in any state. */
   private boolean hasFailed;
@@ -80,7 +87,8 @@ final class ProgramSandbox implements Sandbox {
     }
     execution.values.countDecodedIn(census);
     execution.journal.clear();
-    Context outer = begin();
+    spareTurns = SPARE_TURNS;
+    Context outer = begin(Limits.DEFAULT.loopTurns());
     hasFailed = true;
     try {
       Entity entity = execution.stubs.stub(types.get(typeName), key);
@@ -94,7 +102,8 @@ final class ProgramSandbox implements Sandbox {
 
   @Override
   public Optional<Boolean> attempt(BooleanSupplier test) {
-    Context outer = begin();
+    long turns = Math.min(Limits.DEFAULT.loopTurns(), TURNS_FOR_AN_ATTEMPT + spareTurns);
+    Context outer = begin(turns);
     long hops = execution.possibleHops();
     try {
       boolean result = test.getAsBoolean();
@@ -107,17 +116,18 @@ final class ProgramSandbox implements Sandbox {
     } catch (Exception | Error thrown) {
       // The result is empty, whatever the application's code threw.
     } finally {
+      spareTurns -= Math.clamp(execution.meter.turns() - TURNS_FOR_AN_ATTEMPT, 0, spareTurns);
       Context.install(outer);
     }
     hasFailed = true;
     return Optional.empty();
   }
 
-  private Context begin() {
+  private Context begin(long loopTurns) {
     execution.depth = 0;
     execution.suspended = false;
     execution.journal.beginEpoch();
-    execution.meter.begin(Limits.DEFAULT);
+    execution.meter.begin(Limits.DEFAULT.withLoopTurns(loopTurns));
     execution.meter.limitDepth(program.depthLimit());
     return Context.install(execution);
   }

@@ -38,8 +38,8 @@ public interface Sandbox {
   Optional<Object> resultOf(String typeName, String key, byte[] state);
 
   /**
-   * Runs the test within the limits of one request. The result is empty if it throws, or uses an
-   * entity or the request.
+   * Runs the test within the limits of one request. The result is empty if it throws, uses an
+   * entity or the request, or is slow when slow tests of this entity have had the time of ten.
    */
   Optional<Boolean> attempt(BooleanSupplier test);
 }

@@ -6,6 +6,7 @@ import baton.abi.jar.JarLoader;
 import baton.abi.jar.Jars;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.review.Compatibility;
+import baton.review.StateInMemory;
 import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.Review;
 import baton.review.upgrade.StateTrial;
@@ -190,7 +191,9 @@ final class Deploys {
   List<String> deploy(Supplier<byte[]> compilation, AcceptedLosses consent) {
     sweep();
     try {
-      review = Compatibility.review(jar, compilation.get(), storedKinds, this::kindsInUse, consent);
+      review =
+          Compatibility.review(
+              jar, compilation.get(), storedKinds, stateInMemory(), limits, consent);
     } catch (CompileFailed failure) {
       return List.of(failure.getMessage());
     }
@@ -221,13 +224,13 @@ final class Deploys {
     return obstacles;
   }
 
-  private BitSet kindsInUse() {
-    BitSet kinds = new BitSet();
-    Program.KindReader reader = present.newLiveKindReader();
+  private StateInMemory stateInMemory() {
+    List<StateInMemory.Form> forms = new ArrayList<>();
     state.forEach(
         (entity, bytes) ->
-            kinds.or(reader.kindsIn(entity.split("/", 2)[0], entity.split("/", 2)[1], bytes)));
-    return kinds;
+            forms.add(
+                new StateInMemory.Form(entity.split("/", 2)[0], entity.split("/", 2)[1], bytes)));
+    return new StateInMemory(present, forms);
   }
 
   /** Switches whatever the review says, like a version of Baton whose review missed something. */

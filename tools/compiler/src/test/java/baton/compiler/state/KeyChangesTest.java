@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.review.upgrade.CodeGraph;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,6 +71,38 @@ class KeyChangesTest {
 
   private static void assertAccepted(Deploys deploys, String source, String... dropped) {
     StoredValuesTest.assertAccepted(deploys, source, dropped);
+  }
+
+  /** To try each key within the limits of a request of its own would take hours. */
+  @Test
+  @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aVerySlowOrderDoesNotHoldUpAReview() {
+    String source =
+        holding(
+            """
+            static class K implements Comparable<K> {
+              long n, turns;
+              public int compareTo(K k) { long sum = 0; for (long i = 0; i < turns; i++) sum += sum * 31 + i; return sum == 1 ? 0 : Long.compare(n, k.n); }
+              static Set<K> many() {
+                Set<K> all = new TreeSet<>();
+                for (int i = 0; i < 20_000; i++) { K k = new K(); k.n = i; all.add(k); }
+                for (K k : all) k.turns = 50_000_000;
+                return all;
+              }
+            }
+            """,
+            "Set<K>",
+            "K.many()",
+            "held.size()");
+    Deploys deploys = opened(source);
+    String migrated =
+        source.replace(
+            "String show() { return \"\" +",
+            "@Migration(2) void keep() {} String show() { return \"\" +");
+
+    assertThat(deploys.deploy(migrated)).isEmpty();
+    assertRefused(deploys.deploy(migrated.replace("* 31", "* 37")), "too slow");
+    assertThat(deploys.deploy(migrated.replace("i < turns", "i < 0"))).isEmpty();
   }
 
   private static void assertRefused(List<String> obstacles, String... reasons) {

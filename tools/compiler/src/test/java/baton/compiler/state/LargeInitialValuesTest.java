@@ -39,10 +39,14 @@ class LargeInitialValuesTest {
         .contains("Shelf/s", "Product.sold is new");
   }
 
-  /** It should be refused likewise. */
   @Test
-  void knownIssueASmallFieldMayTakeAnEntityPastItsLimit() {
-    assertThat(obstaclesWhenNearlyFull("long[] sold = new long[24];")).isEmpty();
+  void norMayASmallField() {
+    assertThat(obstaclesWhenNearlyFull("long[] sold = new long[24];"))
+        .singleElement()
+        .asString()
+        .contains("Shelf/s", "Product.sold is new");
+    assertThat(obstaclesWhenNearlyFull("long[] sold = new long[2];")).isEmpty();
+    assertThat(obstaclesWhenNearlyFull("long[] sold;")).isEmpty();
   }
 
   private static List<String> obstaclesWhenNearlyFull(String field) {

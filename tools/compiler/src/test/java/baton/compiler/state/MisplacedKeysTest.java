@@ -16,6 +16,7 @@ import java.lang.reflect.Proxy;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -111,6 +112,63 @@ class MisplacedKeysTest {
     assertThat(stocked(source).deploy(edited(source, edit))).isEmpty();
   }
 
+  /** No made-up call gets to the edited code. The shelf has 1,500 keys in the given format. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '¦',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a code that is validated ¦ true ¦ ABC-%d ¦ Map<String, Integer> m = new HashMap<>(); static String at(String k) { if (!k.matches("[A-Z]{3}-[0-9]+")) throw new IllegalArgumentException(); return "sku:" + k; } ¦ m.put(at(k), n); ¦ return m.get(at(k)); ¦ sku: => item/
+          an address chooses a shard ¦ true ¦ ann%d@example.org ¦ List<Set<String>> b = List.of(new HashSet<>(), new HashSet<>(), new HashSet<>()); Set<String> of(String k) { return b.get(Math.floorMod(k.substring(0, k.indexOf('@')).hashCode(), 3)); } ¦ of(k).add(k); ¦ return of(k).contains(k); ¦ k.substring(0, k.indexOf('@')) => k.substring(k.indexOf('@'))
+          a date is parsed ¦ true ¦ 2%03d-01-02 ¦ Map<String, Integer> m = new TreeMap<>(); static String at(String k) { return "d" + java.time.LocalDate.parse(k.length() > 10 ? "2999-01-02" : k); } ¦ m.put(at(k), n); ¦ return m.get(at(k)); ¦ "d" => "day "
+          a number in a text ¦ true ¦ %d ¦ Set<String> s = new HashSet<>(); ¦ s.add("inv" + Long.parseLong(k)); ¦ return s.contains("inv" + Long.parseLong(k)); ¦ inv => INV-
+          a bound on large numbers ¦ true ¦ k%d ¦ Set<Integer> lo = new HashSet<>(), hi = new HashSet<>(); ¦ (n < 1_000_000 ? lo : hi).add(n); ¦ return (n < 1_000_000 ? lo : hi).contains(n); ¦ 1_000_000 => 500_000
+          an overflow of a large set ¦ true ¦ k%d ¦ Set<String> first = new HashSet<>(); List<Set<String>> more = List.of(new HashSet<>(), new HashSet<>(), new HashSet<>()); Set<String> of(String k) { return more.get(Math.floorMod(k.hashCode(), 3)); } ¦ (first.size() < 1000 ? first : of(k)).add(k); ¦ return first.contains(k) || of(k).contains(k); ¦ k.hashCode() => k.length()
+          a new rule for large numbers ¦ false ¦ k%d ¦ List<String> small = new ArrayList<>(), large = new ArrayList<>(); ¦ (n < 1_000_000 ? small : large).add(k); ¦ return large.contains(k); ¦ 1_000_000 => 500_000
+          a stricter format ¦ false ¦ ABC-%d ¦ Map<String, Integer> m = new HashMap<>(); static String at(String k) { if (!k.matches("[A-Z]+-[0-9]+")) throw new IllegalArgumentException(); return k; } ¦ m.put(at(k), n); ¦ return m.get(at(k)); ¦ [A-Z]+ => [A-Z]{3}
+          a larger first set ¦ false ¦ k%d ¦ Set<String> first = new HashSet<>(), more = new HashSet<>(); ¦ (first.size() < 1000 ? first : more).add(k); ¦ return first.contains(k) || more.contains(k); ¦ 1000 => 2000
+          a prefix that falls back on the old ¦ false ¦ ABC-%d ¦ Map<String, Integer> m = new HashMap<>(); static String at(String k) { return k.substring(0, k.indexOf('-')) + k.substring(k.indexOf('-')); } ¦ m.put("a:" + at(k), n); ¦ return m.get("a:" + at(k)); ¦ put("a: => put("b: && m.get("a:" + at(k)) => m.getOrDefault("b:" + at(k), m.get("a:" + at(k)))
+          """)
+  void storedKeysShowWhatMadeUpOnesCannot(
+      String name,
+      boolean loses,
+      String format,
+      String members,
+      String add,
+      String find,
+      String edit) {
+    String source =
+        SOURCE
+            .formatted(members, add, find)
+            .replace(
+                "new Shelf(id); }",
+                "new Shelf(id); } @Workflow public static void stock(String id, List<String> keys) { if (keys.size() > 1000) for (int i = 0; i < keys.size(); i++) add(id, keys.get(i), 1000 * i); }");
+    List<String> keys = IntStream.range(0, 1500).mapToObj(format::formatted).toList();
+    Deploys deploys = new Deploys(source);
+    deploys.write("open", "[\"s\"]");
+    assertThat(
+            deploys.write("stock", keys.stream().collect(joining("\", \"", "[\"s\", [\"", "\"]]"))))
+        .isEqualTo("null");
+    Supplier<List<String>> answers =
+        () ->
+            IntStream.range(0, 30)
+                .mapToObj(i -> "[\"s\", \"%s\", %d]".formatted(keys.get(50 * i), 50_000 * i))
+                .map(each -> deploys.read("find", each))
+                .toList();
+    List<String> before = answers.get();
+
+    List<String> obstacles = deploys.deploy(edited(source, edit));
+
+    assertThat(obstacles)
+        .hasSize(loses ? 1 : 0)
+        .allMatch(each -> each.contains("Shelf.keyPlacement"));
+    if (loses) {
+      assertThat(deploys.deploy(edited(source, edit), "Shelf.keyPlacement")).isEmpty();
+    }
+    assertThat(answers.get().equals(before)).isEqualTo(!loses);
+  }
+
   /** Each is a whole entity, whose workflows have the signatures that applications give them. */
   @ParameterizedTest(name = "{0}")
   @CsvSource(
@@ -148,6 +206,9 @@ class MisplacedKeysTest {
           another prefix, beside a new total ¦ false ¦ static class Order extends Entity { long line; /*field*/ Order(String id, long n) { super(id); line = n; } long sum() { return line; } } List<Order> orders = new ArrayList<>(); @W String buy(long n) { orders.add(new Order("o" + Request.id(), n)); return orders.getLast().key(); } @W long spent() { long all = 0; for (Order each : orders) all += each.sum(); return all; } ¦ "o" => "ord-" && /*field*/ => long total; @Migration(2) Order(String id, long line, Migration marker) { this(id, line); } && line = n; => line = n; total = n; && return line => return total
           another key, beside a new count ¦ true ¦ Map<String, Long> m = new HashMap<>(); /**/ @W void put(String k, long n) { m.put("a" + k, n); } @W String get(String k) { return m.size() + " " + m.get("a" + k); } ¦ "a" => "b" && /**/ => int count; && m.size() => count && k, n); => k, n); count = m.size();
           a prefix from a new field ¦ true ¦ Map<String, Long> m = new HashMap<>(); /**/ @W void put(String k, long n) { m.put("a" + k, n); } @W Long get(String k) { return m.get("a" + k); } ¦ "a" => prefix && /**/ => String prefix = "b";
+          a Bloom filter gets another seed ¦ true ¦ BitSet bits = new BitSet(); static int at(String k, int i) { return ("a" + i + k).hashCode() * 40503 >>> 20; } @W void add(String k) { bits.set(at(k, 0)); bits.set(at(k, 1)); } @W boolean has(String k) { return bits.get(at(k, 0)) & bits.get(at(k, 1)); } ¦ "a" => "b"
+          nested maps change places ¦ true ¦ Map<String, Map<String, Long>> m = new TreeMap<>(); Map<String, Long> in(String k) { m.putIfAbsent(k, new TreeMap<>()); return m.get(k); } @W Long put(String shop, String sku, long n) { return in(shop).put(sku, n); } ¦ in(shop).put(sku => in(sku).put(shop
+          a sealed key ¦ true ¦ sealed interface Id {} record Mail(String at) implements Id {} record Phone(long n) implements Id {} Set<String> s = new HashSet<>(); @W boolean add(Id id) { return s.add(switch (id) { case Mail m -> "m:" + m.at; case Phone p -> "p:" + p.n; }); } ¦ m: => mail:
           two swapped fields are put right ¦ false ¦ String from, to; @W void plan(String a, String b) { from = b; to = a; } @W String start() { return from; } @W boolean isRound() { return Objects.equals(from, to); } ¦ from = b; to = a; => from = a; to = b;
           """)
   void onlyAnEditThatLosesKeysIsRefused(String name, boolean loses, String members, String edit) {
@@ -161,8 +222,6 @@ class MisplacedKeysTest {
       textBlock =
           """
           counters whose keys collide ¦ true ¦ int[] hits = new int[64]; @W int hit(String k) { return ++hits[k.hashCode() & 63]; } ¦ & 63 => >> 3 & 63
-          a Bloom filter gets another seed ¦ true ¦ BitSet bits = new BitSet(); static int at(String k, int i) { return ("a" + i + k).hashCode() * 40503 >>> 20; } @W void add(String k) { bits.set(at(k, 0)); bits.set(at(k, 1)); } @W boolean has(String k) { return bits.get(at(k, 0)) & bits.get(at(k, 1)); } ¦ "a" => "b"
-          nested maps change places ¦ true ¦ Map<String, Map<String, Long>> m = new TreeMap<>(); Map<String, Long> in(String k) { m.putIfAbsent(k, new TreeMap<>()); return m.get(k); } @W Long put(String shop, String sku, long n) { return in(shop).put(sku, n); } ¦ in(shop).put(sku => in(sku).put(shop
           flags in a number ¦ true ¦ long flags; @W boolean raise(int i) { long bit = 1L << Objects.checkIndex(i, 20); boolean was = (flags & bit) != 0; flags |= bit; return was; } ¦ 1L => 2L
           new parcels go to the other van ¦ false ¦ List<String> a = new ArrayList<>(), b = new ArrayList<>(); @W int load(String parcel) { List<String> van = a; van.add(parcel); return van.size(); } @W String all() { return a + "" + b; } ¦ van = a => van = b
           """)
@@ -212,7 +271,9 @@ class MisplacedKeysTest {
             Proxy.newProxyInstance(
                 Program.class.getClassLoader(), new Class<?>[] {Program.class}, counting);
 
-    assertThat(new MisplacedKeys(counted, Programs.load(jar), null).obstacles(AcceptedLosses.NONE))
+    assertThat(
+            new MisplacedKeys(counted, Programs.load(jar), null)
+                .obstacles(AcceptedLosses.NONE, _ -> {}))
         .isEmpty();
     return calls.get();
   }

@@ -1,6 +1,7 @@
 package baton.simulator.cluster;
 
 import baton.engine.cluster.port.ProgramLoader;
+import baton.review.StoredState;
 import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.LargeInitialValues;
 import baton.review.upgrade.Review;
@@ -18,7 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Stands in for jars, so that no seed pays for loading classes. A release's code is its number. */
 record SimulatedReleases(List<Program> programs, Runnable onComparison, Runnable onLoad)
@@ -117,7 +117,7 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison, Runnable
       byte[] presentCode,
       byte[] nextCode,
       BitSet storedKinds,
-      Supplier<BitSet> kindsInUse,
+      StoredState state,
       AcceptedLosses consent) {
     if (isOfEarlierCompiler(nextCode)) {
       return new Review(

@@ -7,7 +7,7 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.engine.cluster.port.Streams;
-import baton.review.upgrade.KeptRuns;
+import baton.review.StoredState;
 import baton.review.upgrade.Review;
 import baton.steps.program.Program;
 import java.util.ArrayList;
@@ -66,7 +66,7 @@ final class Reviewer {
   private SearchPass pass;
 
   /** Null until a review asks for it. */
-  private KindsInUse kindsInUse;
+  private SnapshotSurvey survey;
 
   private long stepCount;
 
@@ -92,7 +92,7 @@ final class Reviewer {
 
   /** The next review may then be of a later snapshot. */
   void abandonSearch() {
-    kindsInUse = null;
+    survey = null;
     pass = null;
   }
 
@@ -122,7 +122,7 @@ final class Reviewer {
               presentBytes,
               request.code(),
               storedKinds,
-              () -> kindsInUse(presentBytes, latest),
+              stateOf(presentBytes, latest),
               request.consent());
     } catch (LogUnavailable e) {
       throw e;
@@ -157,21 +157,13 @@ final class Reviewer {
         searchedThrough);
   }
 
-  /**
-   * A preview reads no state, so for it all that was ever stored is in use. The answer serves later
-   * snapshots too, as {@link KeptRuns} explains.
-   */
-  private BitSet kindsInUse(byte[] presentBytes, Snapshot latest) {
-    BitSet kinds = latest.storedKinds().toBitSet();
-    if (request.mode() != DeployRequest.Mode.PREVIEW) {
-      if (kindsInUse == null) {
-        Program present = programLoader.load(presentBytes);
-        kindsInUse =
-            new KindsInUse(log, latest, present, KeptRuns.kindsOfWaitingCode(present, kinds));
-      }
-      kinds.andNot(kindsInUse.findUnused(() -> stepCount++));
+  private StoredState stateOf(byte[] presentBytes, Snapshot latest) {
+    if (request.mode() == DeployRequest.Mode.PREVIEW) {
+      return StoredState.unread(latest.storedKinds().toBitSet());
+    } else if (survey == null) {
+      survey = new SnapshotSurvey(log, () -> programLoader.load(presentBytes), () -> stepCount++);
     }
-    return kinds;
+    return survey.at(latest);
   }
 
   /** A command whose answer was lost is run again, and must then spare the new code's runs. */

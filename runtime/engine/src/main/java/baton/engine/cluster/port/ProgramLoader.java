@@ -1,5 +1,6 @@
 package baton.engine.cluster.port;
 
+import baton.review.StoredState;
 import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.Review;
 import baton.steps.program.Program;
@@ -7,7 +8,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Turns the bytes of a compiled application into something that runs. Only jobs call it. */
 public interface ProgramLoader {
@@ -46,14 +46,12 @@ public interface ProgramLoader {
   /**
    * What would come of replacing the code that runs now, given the kinds that have been stored.
    * Throws as {@link #load} does.
-   *
-   * @param kindsInUse gives those of the {@link KeptRuns#kindsOfWaitingCode} that any entity holds
    */
   Review review(
       byte[] presentCode,
       byte[] nextCode,
       BitSet storedKinds,
-      Supplier<BitSet> kindsInUse,
+      StoredState state,
       AcceptedLosses consent);
 
   /**
