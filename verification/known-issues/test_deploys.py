@@ -250,3 +250,69 @@ def test_another_user_of_the_host_cannot_deploy(control):
                    input=Path(jar(VERSION % 2)).read_bytes(), user=65534, group=65534, extra_groups=[], cwd="/", check=True,
                    stdout=subprocess.PIPE)
     promise(site.call("Shop/version") == 1, "root's worker runs the code that the user nobody sent")
+
+
+def test_stored_keys_of_a_checked_format_are_found_after_a_deploy(control):
+    source = """
+      public static class Stock extends Entity {
+        private final Map<String, Long> counts = new HashMap<>();
+        Stock(String key) { super(key); }
+        private static String at(String sku) {
+          if (!sku.matches("[A-Z]{3}-[0-9]+")) throw new IllegalArgumentException(sku);
+          return "%s" + sku;
+        }
+        @Workflow public void put(String sku, long count) { counts.put(at(sku), count); }
+        @Workflow(readOnly = true) public long left(String sku) { return counts.getOrDefault(at(sku), 0L); }
+      }
+      @Workflow public static void open(String key) { new Stock(key); }"""
+    site = Site(app(source % "sku:"), workers=3).up()
+    site.call("Shop/open", "main")
+    site.call("Stock/main/put", "TEA-12", 40)
+    assert site.deploy(app(source % "sku:" + UNRELATED), "--dry-run")  # It waits for a snapshot with that key.
+    is_accepted = site.deploy(app(source % ("sku:" if control else "item/") + UNRELATED))
+    assert is_accepted or not control
+    left = site.call("Stock/main/left", "TEA-12")
+    promise(left == 40, f"{left} of 40 are left")
+
+
+def test_the_result_of_an_ended_run_follows_a_change_of_unit(control):
+    source = """
+      public static class Account extends Entity {
+        private long balance = %d;
+        Account(String key) { super(key); }
+        @Workflow public long accept(Quote quote) { return balance -= quote.result().orElseThrow(); }
+        %s
+      }
+      public static class Quote extends Run<Long> {
+        Quote(String key) { super(key); }
+        protected Long run() { return %dL; }
+        %s
+      }
+      @Workflow public static void open(String key) { new Account(key); new Quote(key).start(); }"""
+    of_account = "@Migration(2) private void toCents() { balance *= 100; }"
+    of_quote = "@Migration(2) private void toCents() { migrateResult(dollars -> 100 * dollars); }"
+    site = Site(app(source % (100, "", 25, ""))).up()
+    site.call("Shop/open", "ann")
+    if control or not site.deploy(app(source % (10_000, of_account, 2_500, ""))):
+        assert site.deploy(app(source % (10_000, of_account, 2_500, of_quote)))
+    balance = site.call("Account/ann/accept", "ann")
+    promise(balance == 7_500, f"$100 less $25 left {balance} cents")
+
+
+def test_a_small_added_field_leaves_an_entity_within_its_limit(control):
+    source = """
+      static final class Product { %s }
+      public static class Shelf extends Entity {
+        private final List<Product> products = new ArrayList<>();
+        Shelf(String key) { super(key); }
+        @Workflow public void add(int count) { for (int i = 0; i < count; i++) products.add(new Product()); }
+      }
+      @Workflow public static void open() { new Shelf("s"); }"""
+    site = Site(app(source % ""), "--set=valueBytes=100000").up()
+    site.call("Shop/open")
+    site.call("Shelf/s/add", 10 if control else 1_000)
+    assert site.deploy(app(source % "" + UNRELATED), "--dry-run")  # It waits for a snapshot with those.
+    is_accepted = site.deploy(app(source % "final long[] sold = new long[24];"))
+    assert is_accepted or not control
+    outcome = site.outcome("Shelf/s/add", 1)
+    promise(outcome is None, f"adding one more gave {outcome}")

@@ -35,8 +35,8 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>The two states hold the same values in the fields that both versions have, but in other
  *       places. So a new field, or a number from a new formula, is never the reason.
- *   <li>A workflow nearly always answers alike under each version on its own state, and otherwise under the new
- *       one on the old state. So the difference is not what the edit meant.
+ *   <li>A workflow nearly always answers alike under each version on its own state, and otherwise
+ *       under the new one on the old state. So the difference is not what the edit meant.
  *   <li>It still does so once the entities' new fields are filled, as {@code baton each} may do.
  * </ul>
  *
