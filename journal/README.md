@@ -47,6 +47,9 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [640. A send waits for no backlog](640-a-send-waits-for-no-backlog.md)
 - [590. One digest, and a way past a replay that differs](590-one-digest-and-a-way-on.md)
 - [620. Values from before a migration](620-old-values.md)
+- [690. A failover in a large cluster](690-a-failover-in-a-large-cluster.md)
+- [691. Origins share one queue](691-origins-share-one-queue.md)
+- [692. A slow leader hands the lead on](692-a-slow-leader.md)
 - [700. What a review cannot see in code](700-what-a-review-cannot-see-in-code.md)
 - [710. Cohorts that dispute their objects go to one host](710-disputed-cohorts.md)
 
