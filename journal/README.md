@@ -118,6 +118,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [522. The admission window swung](522-the-window-swung.md)
 - [523. The hot thread goes first](523-the-hot-thread-goes-first.md)
 - [524. Long turns under a backlog](524-long-turns-under-a-backlog.md)
+- [660. What a host still spends](660-what-a-host-still-spends.md)
 - [528. Layers, and bases in a bucket](528-layers-and-a-bucket.md)
 - [532. Placement that callers cannot steer](532-a-partitioner.md)
 - [533. Fewer reads of a store that is larger than memory](533-stores-larger-than-memory.md)
