@@ -20,6 +20,7 @@ import baton.engine.scheduler.wire.ActorCodec;
 import baton.engine.scheduler.wire.ActorMessage;
 import baton.engine.scheduler.wire.ActorOutbox;
 import baton.engine.scheduler.wire.Envelope;
+import baton.engine.scheduler.wire.Topology;
 import baton.engine.state.Overlay;
 import baton.steps.RequestLog;
 import baton.steps.bytes.ByteReader;
@@ -59,6 +60,7 @@ public final class Shard {
   private final SchedulerCounters counters = new SchedulerCounters();
   private final ColdReads coldReads = new ColdReads();
   private final SharedReads sharedReads;
+  private final Topology topology;
   private final ActorCodec codec;
   private final ActorOutbox outbox;
   private final KnownBusy knownBusy;
@@ -72,6 +74,7 @@ public final class Shard {
   /** The shard writes and cuts the overlay. The caller drops each cut once it is stored. */
   public Shard(
       ActorContext context, int self, Overlay overlay, PendingIndex pending, CrashMarker marker) {
+    topology = context.topology();
     codec = new ActorCodec(context.types());
     outbox = new ActorOutbox(context.topology(), self);
     owner = new ObjectOwner(context, overlay, pending, outbox, counters);
@@ -162,6 +165,10 @@ public final class Shard {
       } else if (message instanceof ActorMessage.ToOrigin each) {
         deliverResults(nowNanos);
         origin.receive(each, nowNanos);
+      } else if (message instanceof ActorMessage.UseHosts(List<Integer> workers)) {
+        Topology inUse = topology.using(workers);
+        origin.useHostsOf(inUse);
+        owner.useHostsOf(inUse);
       } else {
         owner.inbox().add(sender, message, in.position() - start);
         if (owner.inbox().isFull()) {

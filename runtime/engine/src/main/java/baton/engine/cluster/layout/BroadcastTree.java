@@ -57,6 +57,16 @@ public final class BroadcastTree {
     return corner < workerCount ? corner : to - to % width + from % width;
   }
 
+  /** Like {@link #firstHop}, but it prefers the corner in the sender's column. */
+  public int firstHopByColumn(int from, int to) {
+    int corner = to - to % width + from % width;
+    return corner == from || corner >= workerCount ? firstHop(from, to) : corner;
+  }
+
+  public boolean areInOneRow(int worker, int other) {
+    return worker / width == other / width;
+  }
+
   /** The worker half-way round its column, which is likely to be on another host. */
   public int oppositeOf(int worker) {
     int column = worker % width;

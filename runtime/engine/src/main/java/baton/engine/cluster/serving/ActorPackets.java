@@ -3,6 +3,7 @@ package baton.engine.cluster.serving;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.layout.PacketRoutes;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
 import baton.engine.scheduler.wire.ActorCodec;
@@ -43,6 +44,7 @@ final class ActorPackets {
   private final MemberChannel channel;
   private final PacketRelay relay;
   private final int workerCount;
+  private final List<Integer> nearWorkers;
 
   /** What this worker's actors have for each other. */
   private final Queue<Message.Packet> own = new ArrayDeque<>();
@@ -52,11 +54,17 @@ final class ActorPackets {
   ActorPackets(MemberChannel channel, int maxWorkersWithoutHubs) {
     this.channel = channel;
     workerCount = channel.roster().size();
+    PacketRoutes routes =
+        new PacketRoutes(
+            workerCount,
+            maxWorkersWithoutHubs,
+            channel.roster().version() >= ClusterVersion.V0_4_1);
+    nearWorkers = routes.nearWorkers();
     relay =
         new PacketRelay(
             channel.self(),
             workerCount,
-            new PacketRoutes(workerCount, maxWorkersWithoutHubs),
+            routes,
             ActorPackets::isUrgent,
             (bundle, neighbour) -> channel.send(neighbour, new Message.Packet(BUNDLE, bundle)));
   }
@@ -67,6 +75,15 @@ final class ActorPackets {
     return new Topology(
             roster.placement(partitioner), workerCount, workerCount, Set.copyOf(foreignWorkers))
         .sparing(roster.restingMembers().stream().map(roster::indexOf).toList());
+  }
+
+  /** See {@link PacketRoutes#nearWorkers}. */
+  List<Integer> nearWorkers() {
+    return nearWorkers;
+  }
+
+  boolean hasFarWorkers() {
+    return nearWorkers.size() < workerCount;
   }
 
   void send(List<Envelope> envelopes) {

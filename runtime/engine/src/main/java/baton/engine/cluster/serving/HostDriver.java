@@ -58,6 +58,8 @@ final class HostDriver implements HostPipeline.Listener {
   private boolean hasTurn = true;
   private long wakeAtNanos = ActorContext.NEVER;
   private long inboxBytes;
+  private long untoldNanos;
+  private double fullness;
   private long nextBacklogNanos = Long.MIN_VALUE;
 
   /** Those that no turn of the host has reported yet. */
@@ -127,6 +129,16 @@ final class HostDriver implements HostPipeline.Listener {
     return deliveryCount > 0 ? ActorContext.NEVER : wakeAtNanos;
   }
 
+  /**
+   * The share of its thread's time in the period that has just ended, or of its memory if that is
+   * greater. A run that is longer than a period counts in the next ones.
+   */
+  double takeLoad(long periodNanos) {
+    long workedNanos = Math.min(untoldNanos, periodNanos);
+    untoldNanos -= workedNanos;
+    return Math.max((double) workedNanos / periodNanos, Math.min(1, fullness));
+  }
+
   /** While the host works, they may lag a little. */
   SchedulerCounters counters() {
     return pipeline.counters();
@@ -162,6 +174,8 @@ final class HostDriver implements HostPipeline.Listener {
     wakeAtNanos = turn.wakeAtNanos();
     awaitsCommit = turn.awaitsCommit();
     load.worked(turn.workedNanos());
+    untoldNanos += turn.workedNanos();
+    fullness = turn.fullness();
     turn.closed().forEach(batch -> batch.noteWaitsIn(times, nowNanos));
     results.encoded(output);
     if (turn.hasBacklog() && load.isBusy(nowNanos) && nowNanos >= nextBacklogNanos) {

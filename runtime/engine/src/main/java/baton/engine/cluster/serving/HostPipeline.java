@@ -49,6 +49,7 @@ final class HostPipeline {
       List<HostBatch> closed,
       int deliveryCount,
       long workedNanos,
+      double fullness,
       long wakeAtNanos,
       boolean awaitsCommit,
       boolean hasBacklog) {}
@@ -227,6 +228,7 @@ final class HostPipeline {
             output.closed(),
             deliveryCount,
             workedNanos,
+            host.fullness(),
             isTurnQueued ? ActorContext.NEVER : output.wakeAtNanos(),
             host.awaitsCommit(),
             host.hasBacklog());

@@ -8,6 +8,7 @@ import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.scheduling.Ready;
 import baton.engine.cluster.scheduling.SchedulerContext;
+import baton.engine.cluster.support.Periodic;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.HostKind;
@@ -50,6 +51,7 @@ final class MemberActors implements HostDriver.Results {
   private final HostDriver slowHost;
   private final Queue<Envelope> shardInbox = new ArrayDeque<>();
   private final List<Envelope> urgent = new ArrayList<>();
+  private final Periodic loadReport;
   private final long lastEpochId;
   private final boolean keepsWork;
 
@@ -57,6 +59,7 @@ final class MemberActors implements HostDriver.Results {
   private final Timeline.Epoch epoch;
 
   private Acknowledgment told = new Acknowledgment(0, 0, 0, 0, 0, 0);
+  private int toldLoad;
   private long shardNanos = ActorContext.NEVER;
   private long hostsNanos = ActorContext.NEVER;
   private long hurriedUntilNanos = Long.MIN_VALUE;
@@ -82,6 +85,7 @@ final class MemberActors implements HostDriver.Results {
     this.failed = failed;
     platform = context.ports().platform();
     topology = actors.topology();
+    loadReport = new Periodic(context.clock());
     appender = new BatchAppender(context, packets::sendToLeader);
     int self = context.channel().self();
     CrashMarker marker = markerOf(CrashMarkers.WORKER_THREAD);
@@ -165,6 +169,15 @@ final class MemberActors implements HostDriver.Results {
 
   void tick() {
     appender.tick();
+    if (packets.hasFarWorkers() && loadReport.isDue(HostSpread.REPORT_MILLIS)) {
+      long periodNanos = 1_000_000 * HostSpread.REPORT_MILLIS;
+      double share = Math.max(host.takeLoad(periodNanos), slowHost.takeLoad(periodNanos));
+      int load = (int) (HostSpread.FULL_LOAD * share);
+      if (load != toldLoad) {
+        toldLoad = load;
+        packets.sendToLeader(new SchedulerControl.HostsLoaded(load));
+      }
+    }
   }
 
   void addCountersTo(Map<String, Long> totals) {

@@ -47,6 +47,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The leader's side of the scheduler. It has the committed batches replayed, and then has the
@@ -74,6 +75,8 @@ public final class Ordering {
   private final Periodic announcement;
   private final BatchDelays delays;
   private final HostDrain hostDrain;
+  private final HostSpread spread;
+  private final Periodic spreadPeriod;
 
   /** By worker, as far as they have been heard. */
   private final SortedMap<Integer, SchedulerControl.MemoryBudget> budgets = new TreeMap<>();
@@ -121,6 +124,7 @@ public final class Ordering {
   private long placedCount;
   private long cutCount;
   private long snapshotCount;
+  private long countAtSpreadPeriod;
   private final Map<Long, Long> sizesOfOpenBatches = new HashMap<>();
 
   /** The workers that have no room for more changes until their disks have caught up. */
@@ -161,6 +165,8 @@ public final class Ordering {
             clock.realMillis());
     announcement = new Periodic(clock);
     hostDrain = new HostDrain(context.channel().roster().size());
+    spreadPeriod = new Periodic(clock);
+    spread = new HostSpread(context.channel().roster().size(), packets.nearWorkers().size());
     delays =
         new BatchDelays(context.telemetry(), context.channel().roster(), clock.monotonicNanos());
     Snapshot snapshot = context.snapshot();
@@ -432,6 +438,29 @@ public final class Ordering {
     sequencer = new PositionSequencer(actors);
     topology = actors.topology();
     packets.sendToAll(serve);
+    if (packets.hasFarWorkers()) {
+      tellOfHosts();
+    }
+  }
+
+  void hostsLoaded(int worker, int load) {
+    spread.heard(worker, load);
+  }
+
+  private void judgeSpread() {
+    if (spread.endPeriod(placedCount - countAtSpreadPeriod)) {
+      context.telemetry().count("host_spread_changes", 1);
+      tellOfHosts();
+    }
+    countAtSpreadPeriod = placedCount;
+  }
+
+  private void tellOfHosts() {
+    sequencer.useHosts(
+        spread.isNear()
+            ? packets.nearWorkers()
+            : IntStream.range(0, topology.hostCount()).boxed().toList());
+    sendOutput();
   }
 
   /** Only once it serves. */
@@ -476,6 +505,11 @@ public final class Ordering {
 
   void tick() {
     manifests.tick();
+    if (sequencer != null
+        && packets.hasFarWorkers()
+        && spreadPeriod.isDue(HostSpread.REPORT_MILLIS)) {
+      judgeSpread();
+    }
   }
 
   void fullOfChanges(int worker, boolean isFull) {

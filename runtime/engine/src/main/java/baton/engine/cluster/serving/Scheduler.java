@@ -499,6 +499,7 @@ public final class Scheduler {
       case SchedulerControl.Spooling _ -> {}
       case SchedulerControl.Backlog() ->
           backlogPrice.heardOfBacklog(context.clock().monotonicNanos());
+      case SchedulerControl.HostsLoaded(int load) -> ordering.hostsLoaded(from, load);
       case SchedulerControl.CutWanted(long number) -> ordering.cutWanted(number);
       case SchedulerControl.FullOfChanges(boolean isFull) -> ordering.fullOfChanges(from, isFull);
     }

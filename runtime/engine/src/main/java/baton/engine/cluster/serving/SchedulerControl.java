@@ -137,6 +137,10 @@ public sealed interface SchedulerControl {
   @Tag(value = 15, since = ClusterVersion.V0_4_0)
   record Backlog() implements SchedulerControl {}
 
+  /** To the leader: how much the sender's hosts have to do. See {@link HostSpread}. */
+  @Tag(value = 20, since = ClusterVersion.V0_4_1)
+  record HostsLoaded(@Tag(1) int load) implements SchedulerControl {}
+
   /** From the leader: the snapshot under way is a {@link SettledCut}, at that {@link CutPoint}. */
   @Tag(value = 11, since = ClusterVersion.V0_4_0)
   record CutSettled(

@@ -76,6 +76,7 @@ public final class BatchHost {
         case ActorMessage.Placed placed -> sealer.place(placed);
         case ActorMessage.Withdraw(long age) -> requests.withdraw(age);
         case ActorMessage.Cut(int next) -> sealer.addCut(next);
+        case ActorMessage.UseHosts(List<Integer> workers) -> parts.policy.useHosts(workers);
         case ActorMessage.Show show -> sealer.addShow(show);
         case ActorMessage.Shown shown -> parts.remoteReads.shown(shown);
         case ActorMessage.Committed committed -> {
@@ -143,6 +144,11 @@ public final class BatchHost {
   /** Whether far more requests are ready to run than it has asked positions for. */
   public boolean hasBacklog() {
     return sealer.hasBacklog();
+  }
+
+  /** The share of its memory for objects that is taken, from which it evicts at one. */
+  public double fullness() {
+    return parts.eviction.fullness();
   }
 
   /** Whether it has no request and no object. */

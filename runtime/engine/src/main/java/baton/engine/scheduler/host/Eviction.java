@@ -18,6 +18,7 @@ final class Eviction {
   private static final int SPARED_FRACTION = 4;
 
   private final long roomBytes;
+  private final long maxBytes;
   private final Residents residents;
   private final UnsavedWrites unsaved;
   private final Fetcher fetcher;
@@ -30,12 +31,16 @@ final class Eviction {
   Eviction(long roomBytes, Residents residents, UnsavedWrites unsaved, Fetcher fetcher) {
     this.fetcher = fetcher;
     this.roomBytes = roomBytes;
+    maxBytes = (Fetcher.ROOMS - 1) * roomBytes;
     this.residents = residents;
     this.unsaved = unsaved;
   }
 
+  double fullness() {
+    return (double) residents.bytes() / maxBytes;
+  }
+
   void evictIfCrowded() {
-    long maxBytes = (Fetcher.ROOMS - 1) * roomBytes;
     long slackBytes = maxBytes / SLACK_FRACTION;
     bytesAfterEviction = Math.min(bytesAfterEviction, residents.bytes());
     if (residents.bytes() > Math.max(maxBytes, bytesAfterEviction + slackBytes)) {

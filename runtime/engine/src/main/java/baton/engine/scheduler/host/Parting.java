@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * A heuristic: finds which busy objects were used together in a period. A host with more than its
  * share of the requests keeps its busiest group, and hands others to other hosts. Groups that have
- * once been tangled stay together otherwise.
+ * once been tangled stay together otherwise. A host that is not in use has no share.
  *
  * <p>Positions count the whole cluster's requests, so a host knows its share without any report.
  */
@@ -53,7 +53,6 @@ final class Parting {
 
   private static final int CROSSINGS_FOR_A_STRAY = 4;
 
-  private final Topology topology;
   private final int minRequestCount;
   private final int sharePercent;
   private final Residents residents;
@@ -67,6 +66,7 @@ final class Parting {
   private Group lastGroup;
   private long firstUses;
 
+  private Topology topology;
   private long firstPosition;
   private long requestCount;
   private int turn;
@@ -79,6 +79,10 @@ final class Parting {
     this.residents = residents;
     this.outbox = outbox;
     this.counters = counters;
+  }
+
+  void useHostsOf(Topology inUse) {
+    topology = inUse;
   }
 
   /** The request at that position has used the busy resident. */
@@ -127,7 +131,10 @@ final class Parting {
   void endPeriod() {
     long shareCount =
         (lastPosition - firstPosition + 1) * sharePercent / 100 / topology.usableHostCount();
-    if (topology.usableHostCount() > 1 && 100 * requestCount > CROWDED_PERCENT * shareCount) {
+    if (!topology.isInUse(outbox.self())) {
+      choose(requestCount);
+    } else if (topology.usableHostCount() > 1
+        && 100 * requestCount > CROWDED_PERCENT * shareCount) {
       choose(requestCount - shareCount);
     }
     for (HostedSlot slot : members) {
@@ -156,7 +163,7 @@ final class Parting {
     for (Group group : groups) {
       boolean mayGo =
           group.parent == group
-              && group != busiest
+              && (group != busiest || !topology.isInUse(outbox.self()))
               && !group.isBarred
               && REQUESTS_FOR_A_CROSSING * group.crossingCount <= group.requestCount;
       if (mayGo

@@ -119,6 +119,10 @@ final class ResidentPolicy {
         && !keeping.keeps(slot);
   }
 
+  void useHosts(List<Integer> workers) {
+    parting.useHostsOf(context.topology().using(workers));
+  }
+
   void wasSentHere(long position) {
     parting.holdBack(position);
   }

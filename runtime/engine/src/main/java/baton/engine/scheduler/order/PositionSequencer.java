@@ -113,6 +113,13 @@ public final class PositionSequencer {
     return next.firstPosition();
   }
 
+  /** Tells the shards and hosts that only these workers' hosts should be given work. */
+  public void useHosts(List<Integer> workers) {
+    for (int actor = 0; actor < context.topology().slowHost(0); actor++) {
+      outbox.send(actor, new ActorMessage.UseHosts(workers));
+    }
+  }
+
   /** Says that a manifest is committed, with the batches that begin at those positions. */
   public void committed(long settledPosition, long[] batchPositions) {
     if (++manifestCount % MANIFESTS_FOR_A_COUNT == 0) {

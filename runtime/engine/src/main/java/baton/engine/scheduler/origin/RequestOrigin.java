@@ -24,6 +24,7 @@ import baton.engine.scheduler.wire.ActorOutbox;
 import baton.engine.scheduler.wire.Loan;
 import baton.engine.scheduler.wire.Need;
 import baton.engine.scheduler.wire.Ticket;
+import baton.engine.scheduler.wire.Topology;
 import baton.engine.scheduler.wire.WrittenVersion;
 import baton.engine.waits.WaitStage;
 import baton.steps.Outcome;
@@ -313,6 +314,11 @@ public final class RequestOrigin {
         uncommitted.removeIf(room -> !room.hasUncommitted());
       }
     }
+  }
+
+  /** Requests that any host can run go to those that are in use there. */
+  public void useHostsOf(Topology inUse) {
+    scout.useHostsOf(inUse);
   }
 
   /** Ends a run of events, and returns when it must be called again at the latest. */

@@ -18,6 +18,7 @@ import baton.engine.scheduler.wire.ActorOutbox;
 import baton.engine.scheduler.wire.KeyTypes;
 import baton.engine.scheduler.wire.Loan;
 import baton.engine.scheduler.wire.Need;
+import baton.engine.scheduler.wire.Topology;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.Outcome;
@@ -47,6 +48,9 @@ final class Scout {
    * How many more keys of wide requests it may find before some of them have run. All origins
    * together find what one host has room for, and leave the rest to the hosts.
    */
+  private int homeHost;
+
+  private int highestHost;
   private long keysLeft;
 
   private long nowNanos;
@@ -58,6 +62,7 @@ final class Scout {
     this.counters = counters;
     budget = context.budget();
     keysLeft = context.roomBytes() / ActorContext.BYTES_FOR_A_KEY / context.topology().shardCount();
+    useHostsOf(context.topology());
     executor = new StepExecutor(context.program(), outbox.self());
     executor.noteVisitsIn(marker);
     placeholders = new RunAhead<>(context.types().count(), ValueSlot::new);
@@ -241,13 +246,18 @@ final class Scout {
     }
   }
 
+  void useHostsOf(Topology inUse) {
+    homeHost = inUse.homeHostOf(outbox.self());
+    highestHost = inUse.highestHostInUse();
+  }
+
   /** The request has run on a host. */
   void ran(OpenRequest request, ActorMessage.Result result) {
     if (request.score != null && !context.topology().isSlowHost(result.host())) {
       int moveCount = result.moves() - request.firstMoves;
       // One that was sent on again and again has no host of its own, and all origins agree on the
       // highest.
-      int host = moveCount > 1 ? context.topology().highestHostInUse() : result.host();
+      int host = moveCount > 1 ? highestHost : result.host();
       request.score.gathering.ran(host, moveCount > 0, request.sentMillis, timeMillis);
     }
     ended(request);
@@ -442,7 +452,7 @@ final class Scout {
       counters.increment(SchedulerCounter.GATHERED_REQUESTS);
       return request.score.gathering.host();
     }
-    return anchor == null ? context.topology().homeHostOf(outbox.self()) : anchor.hint.busy.host();
+    return anchor == null ? homeHost : anchor.hint.busy.host();
   }
 
   /** Ends the scouting. The anchor may be null. */

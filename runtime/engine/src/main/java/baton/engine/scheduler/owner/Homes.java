@@ -40,7 +40,6 @@ final class Homes {
   private final Overlay overlay;
   private final PendingIndex pending;
   private final SchedulerCounters counters;
-  private final int homeHost;
   private final int largeBytes;
   private final LargeReads largeReads;
   private final HomeTable table = new HomeTable();
@@ -59,6 +58,9 @@ final class Homes {
 
   private long heldBackBytes;
 
+  /** Where the requests for an object go, until some host has had it. */
+  private int homeHost;
+
   /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
   @SuppressWarnings("unused")
   private long prefetched;
@@ -75,6 +77,10 @@ final class Homes {
     this.largeBytes = largeBytes;
     largeReads = new LargeReads((long) KEPT_LARGE_VALUES * largeBytes);
     this.counters = counters;
+  }
+
+  void setHomeHost(int host) {
+    homeHost = host;
   }
 
   int epoch() {

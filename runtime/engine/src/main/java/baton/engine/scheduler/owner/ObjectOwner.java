@@ -135,6 +135,11 @@ public final class ObjectOwner {
     }
   }
 
+  /** Objects that turn busy go to a host that is in use there. */
+  public void useHostsOf(Topology inUse) {
+    homes.setHomeHost(inUse.homeHostOf(outbox.self()));
+  }
+
   /** Every message for the owner or its visits passes through this. */
   public OwnerInbox inbox() {
     return inbox;

@@ -66,6 +66,7 @@ public final class ActorCodec {
   private static final int ANNOUNCED = 38;
   private static final int FORWARDED = 39;
   private static final int WITHHELD = 40;
+  private static final int USE_HOSTS = 50;
 
   private static final List<Demand> DEMANDS = List.of(Demand.values());
 
@@ -282,6 +283,8 @@ public final class ActorCodec {
               .writeSigned(m.idRules().horizonMillis())
               .writeBoolean(m.idRules().requiresDates())
               .writeUnsigned(m.epoch());
+      case ActorMessage.UseHosts m ->
+          writeList(out.writeByte(USE_HOSTS), m.workers(), (to, each) -> to.writeUnsigned(each));
       case ActorMessage.Cut m -> out.writeByte(CUT).writeUnsigned(m.epoch());
       case ActorMessage.Committed m -> {
         out.writeByte(COMMITTED).writeUnsigned(m.settledPosition()).writeSigned(m.timeMillis());
@@ -472,6 +475,7 @@ public final class ActorCodec {
               in.readSigned(),
               new IdRules(in.readSigned(), in.readBoolean()),
               readInt(in));
+      case USE_HOSTS -> new ActorMessage.UseHosts(readList(in, ActorCodec::readInt));
       case CUT -> new ActorMessage.Cut(readInt(in));
       case COMMITTED ->
           new ActorMessage.Committed(

@@ -254,6 +254,9 @@ public sealed interface ActorMessage {
   record Placed(long number, long firstPosition, long timeMillis, IdRules idRules, int epoch)
       implements ToOrigin {}
 
+  /** From now on, only these workers' hosts should be given work. From cluster version 18. */
+  record UseHosts(List<Integer> workers) implements ActorMessage {}
+
   /** That epoch has begun. Each batch of an earlier one was placed before this was sent. */
   record Cut(int epoch) implements ToOrigin {}
 

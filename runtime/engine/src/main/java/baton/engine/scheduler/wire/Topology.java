@@ -55,6 +55,13 @@ public record Topology(
         : this;
   }
 
+  /** The same, but only those workers' hosts are in use, unless none of them can be. */
+  public Topology using(List<Integer> workers) {
+    Set<Integer> used = Set.copyOf(workers);
+    return sparing(
+        IntStream.range(0, hostCount).filter(worker -> !used.contains(worker)).boxed().toList());
+  }
+
   /**
    * Whether that worker lacks the generation's environment, as in the middle of an upgrade of the
    * JDK. It stores objects and admits requests. But its results might differ, so its hosts stay

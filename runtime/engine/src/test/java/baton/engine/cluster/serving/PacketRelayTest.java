@@ -127,7 +127,7 @@ class PacketRelayTest {
   }
 
   private void form(int count, int maxWithoutHubs) {
-    PacketRoutes routes = new PacketRoutes(count, maxWithoutHubs);
+    PacketRoutes routes = new PacketRoutes(count, maxWithoutHubs, true);
     nodes = IntStream.range(0, count).mapToObj(self -> new Node(self, count, routes)).toList();
   }
 

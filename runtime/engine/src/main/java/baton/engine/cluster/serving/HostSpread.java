@@ -1,0 +1,72 @@
+package baton.engine.cluster.serving;
+
+import java.util.Arrays;
+
+/**
+ * A heuristic of the leader's: whether requests run only on the hosts near it, or on all. A batch
+ * goes to the leader and back for its positions, and there again for its commit. Near hosts save
+ * half of those hops, and a few hosts fill their batches sooner than many. So they get all the work
+ * for as long as they have room for it. The gain is in journal page 652.
+ *
+ * <p>Work that is spread thinly takes up to three times as long, so its load only suggests that it
+ * would fit the near hosts again. They are tried once it has clearly fallen, and so a steady load
+ * never goes to and fro.
+ */
+final class HostSpread {
+  /** A member reports the load of its hosts this often, if that has changed. */
+  static final long REPORT_MILLIS = 250;
+
+  /** The load of a host whose thread or whose room for objects is full. */
+  static final int FULL_LOAD = 1_000;
+
+  // In hundredths of what the near hosts can take.
+  private static final int MAX_NEAR_PERCENT = 60;
+  private static final int SURELY_NEAR_PERCENT = 40;
+  private static final int PERHAPS_NEAR_PERCENT = 3 * MAX_NEAR_PERCENT;
+
+  /** Every change moves the busy objects, so it takes this many periods in a row. */
+  private static final int PERIODS_TO_SPREAD = 2;
+
+  private static final int PERIODS_TO_RETURN = 12;
+
+  private final int[] loads;
+  private final long nearCapacity;
+  private boolean isNear = true;
+  private int periodsAgainst;
+
+  // The most in one period since the work was spread.
+  private long peakPercent;
+  private long peakRequestCount;
+
+  HostSpread(int workerCount, int nearCount) {
+    loads = new int[workerCount];
+    nearCapacity = (long) FULL_LOAD * nearCount;
+  }
+
+  void heard(int worker, int load) {
+    loads[worker] = load;
+  }
+
+  boolean isNear() {
+    return isNear;
+  }
+
+  /** Ends a period that had so many requests, and returns whether {@link #isNear} has changed. */
+  boolean endPeriod(long requestCount) {
+    long percent = 100L * Arrays.stream(loads).sum() / nearCapacity;
+    peakPercent = isNear ? percent : Math.max(peakPercent, percent);
+    peakRequestCount = isNear ? requestCount : Math.max(peakRequestCount, requestCount);
+    boolean hasFallen = 2 * percent <= peakPercent || 3 * requestCount <= 2 * peakRequestCount;
+    boolean fitsNear =
+        isNear
+            ? percent <= MAX_NEAR_PERCENT
+            : percent <= (hasFallen ? PERHAPS_NEAR_PERCENT : SURELY_NEAR_PERCENT);
+    periodsAgainst = fitsNear == isNear ? 0 : periodsAgainst + 1;
+    if (periodsAgainst < (isNear ? PERIODS_TO_SPREAD : PERIODS_TO_RETURN)) {
+      return false;
+    }
+    isNear = fitsNear;
+    periodsAgainst = 0;
+    return true;
+  }
+}
