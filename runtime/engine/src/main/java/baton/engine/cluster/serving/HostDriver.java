@@ -179,7 +179,7 @@ final class HostDriver implements HostPipeline.Listener {
     turn.closed().forEach(batch -> batch.noteWaitsIn(times, nowNanos));
     results.encoded(output);
     if (turn.hasBacklog() && load.isBusy(nowNanos) && nowNanos >= nextBacklogNanos) {
-      nextBacklogNanos = nowNanos + BacklogPrice.PERIOD_NANOS;
+      nextBacklogNanos = nowNanos + Prices.BACKLOG_PERIOD_NANOS;
       results.hasBacklog();
     }
   }

@@ -20,7 +20,7 @@ final class HostSpread {
   static final int FULL_LOAD = 1_000;
 
   // In hundredths of what the near hosts can take.
-  private static final int MAX_NEAR_PERCENT = 60;
+  private static final int MAX_NEAR_PERCENT = 65;
   private static final int SURELY_NEAR_PERCENT = 40;
   private static final int PERHAPS_NEAR_PERCENT = 3 * MAX_NEAR_PERCENT;
 

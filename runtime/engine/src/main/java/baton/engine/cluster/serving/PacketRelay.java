@@ -2,25 +2,29 @@ package baton.engine.cluster.serving;
 
 import baton.engine.cluster.layout.PacketRoutes;
 import baton.engine.cluster.wire.Message;
+import baton.engine.scheduler.common.ActorContext;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteSlice;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 
 /**
- * Sends each neighbour one bundle for a whole turn, since a peer message costs more than a request.
- * It also passes on the packets whose {@link PacketRoutes} go through this worker. Each pair of
- * workers has one route, so its packets stay in order.
+ * Gathers the packets for each neighbour into bundles, since a peer message costs more than a
+ * request. It also passes on the packets whose {@link PacketRoutes} go through this worker. Each
+ * pair of workers has one route, so its packets stay in order.
  *
- * <p>A bundle with an urgent packet need not wait for the end of a turn. It then takes the place of
- * that turn's bundle, so haste costs few further peer messages. A packet for all workers crosses
- * each link once, and barriers that meet on a link are added up. The gains are in journal pages 258
- * and 259.
+ * <p>The links share one budget of time, from which each bundle takes its price. The link that has
+ * been silent the longest sends first. So busy links take turns, and a packet on a quiet one leaves
+ * at once. A link with an urgent packet has its turn sooner.
+ *
+ * <p>A packet for all workers crosses each link once, and barriers that meet on a link are added
+ * up. The gains are in journal pages 258, 259 and 651.
  */
 final class PacketRelay {
   /** Is given what is for this worker. */
@@ -48,8 +52,7 @@ final class PacketRelay {
 
     ByteWriter bundle = new ByteWriter();
     boolean isUrgent;
-    boolean hasHurriedInThisTurn;
-    long mayHurryAtNanos = Long.MIN_VALUE;
+    long sentAtNanos = Long.MIN_VALUE;
 
     Link(int neighbour) {
       this.neighbour = neighbour;
@@ -63,6 +66,11 @@ final class PacketRelay {
 
     boolean isEmpty() {
       return bundle.size() == 0 && barrierCounts.isEmpty();
+    }
+
+    long claimAt(long nowNanos) {
+      long silentNanos = nowNanos - Math.max(sentAtNanos, nowNanos - MAX_COUNTED_SILENCE_NANOS);
+      return isUrgent ? URGENT_FACTOR * silentNanos : silentNanos;
     }
 
     void add(int from, int to, Message.Packet packet) {
@@ -98,6 +106,11 @@ final class PacketRelay {
    */
   private static final int FULL_BUNDLE_BYTES = 256 << 10;
 
+  /** A link whose packets are urgent sends this many times as often as another. */
+  private static final int URGENT_FACTOR = 3;
+
+  private static final long MAX_COUNTED_SILENCE_NANOS = 1_000_000_000;
+
   // An entry of a bundle begins with its addressee, or with one of these.
   private static final int ALL = -1;
   private static final int MARKS = -2;
@@ -108,8 +121,12 @@ final class PacketRelay {
   private final int[] firstBranches;
   private final IntPredicate isUrgentKind;
   private final ObjIntConsumer<ByteSlice> sender;
-  private final Map<Integer, Link> links = new TreeMap<>();
+  private final Link[] linksByNeighbour;
+  private final List<Link> linksInUse = new ArrayList<>();
   private long sentCount;
+
+  /** The budget is spent up to this time. */
+  private long paidUntilNanos = Long.MIN_VALUE;
 
   /**
    * {@code sender} is given each bundle, which it must not keep, and the neighbour that it is for.
@@ -125,6 +142,7 @@ final class PacketRelay {
     this.routes = routes;
     this.isUrgentKind = isUrgentKind;
     this.sender = sender;
+    linksByNeighbour = new Link[workerCount];
     firstBranches = routes.firstBranches(self);
   }
 
@@ -167,15 +185,19 @@ final class PacketRelay {
     }
   }
 
-  /** Sends the urgent bundles, but none within that long of the last urgent one on its link. */
-  void flushUrgent(long nowNanos, long gapNanos) {
-    for (Link link : links.values()) {
-      if (link.isUrgent && nowNanos >= link.mayHurryAtNanos) {
-        link.hasHurriedInThisTurn = true;
-        link.mayHurryAtNanos = nowNanos + gapNanos;
-        link.send();
-      }
+  /** Like {@link #flush}, but it stops at the first link that is not urgent. */
+  void flushUrgent(long nowNanos, long priceNanos) {
+    while (nextLink(nowNanos) instanceof Link link && link.isUrgent) {
+      pay(link, nowNanos, priceNanos);
     }
+  }
+
+  /** Sends as many bundles as the budget allows, and returns when it could send one more. */
+  long flush(long nowNanos, long priceNanos) {
+    while (nextLink(nowNanos) instanceof Link link) {
+      pay(link, nowNanos, priceNanos);
+    }
+    return waitingCount() == 0 ? ActorContext.NEVER : paidUntilNanos;
   }
 
   /** Sends at once what waits on the way to that worker. */
@@ -186,25 +208,35 @@ final class PacketRelay {
     }
   }
 
-  /** Ends a turn, and returns how many neighbours have been sent anything since the last. */
-  int flush() {
-    int usedCount = 0;
-    for (Link link : links.values()) {
-      usedCount += link.hasHurriedInThisTurn || !link.isEmpty() ? 1 : 0;
-      if (!link.hasHurriedInThisTurn && !link.isEmpty()) {
-        link.send();
-      }
-      link.hasHurriedInThisTurn = false;
+  /** How many links have something to send. */
+  int waitingCount() {
+    int count = 0;
+    for (Link link : linksInUse) {
+      count += link.isEmpty() ? 0 : 1;
     }
-    return usedCount;
-  }
-
-  boolean isEmpty() {
-    return links.values().stream().allMatch(Link::isEmpty);
+    return count;
   }
 
   long sentCount() {
     return sentCount;
+  }
+
+  /** Null if the budget is spent, or nothing waits. */
+  private Link nextLink(long nowNanos) {
+    Link next = null;
+    for (int i = 0; paidUntilNanos <= nowNanos && i < linksInUse.size(); i++) {
+      Link link = linksInUse.get(i);
+      if (!link.isEmpty() && (next == null || link.claimAt(nowNanos) > next.claimAt(nowNanos))) {
+        next = link;
+      }
+    }
+    return next;
+  }
+
+  private void pay(Link link, long nowNanos, long priceNanos) {
+    paidUntilNanos = Math.max(paidUntilNanos, nowNanos - TurnPacer.MAX_SAVED_NANOS) + priceNanos;
+    link.sentAtNanos = nowNanos;
+    link.send();
   }
 
   private void spread(int[] neighbours, int from, Message.Packet packet) {
@@ -220,6 +252,10 @@ final class PacketRelay {
   }
 
   private Link linkTo(int neighbour) {
-    return links.computeIfAbsent(neighbour, Link::new);
+    if (linksByNeighbour[neighbour] == null) {
+      linksByNeighbour[neighbour] = new Link(neighbour);
+      linksInUse.add(linksByNeighbour[neighbour]);
+    }
+    return linksByNeighbour[neighbour];
   }
 }

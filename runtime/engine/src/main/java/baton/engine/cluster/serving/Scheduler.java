@@ -117,8 +117,7 @@ public final class Scheduler {
   private final ActorPackets packets;
   private final Relayed relayed = new Relayed();
   private final TurnPacer pacer;
-  private final PacketPrice price;
-  private final BacklogPrice backlogPrice;
+  private final Prices prices;
   private final WakeTimer timer;
   private final Overlay overlay;
   private final PendingIndex pending;
@@ -170,13 +169,12 @@ public final class Scheduler {
     packets =
         new ActorPackets(context.channel(), context.settings().tuning().maxWorkersWithoutHubs());
     pacer = new TurnPacer(context.clock().monotonicNanos());
-    price =
-        new PacketPrice(
+    prices =
+        new Prices(
             1_000L * context.settings().process().frameMicros(),
-            context.channel().roster().size() > 1,
+            context.channel().tree().neighboursOf(context.channel().self()).size(),
             context.clock().monotonicNanos(),
             context.ports().platform().idleNanos());
-    backlogPrice = new BacklogPrice(context.channel().roster().size());
     timer = new WakeTimer(context.jobs());
     overlay = new Overlay(context.ports().disk(), context.snapshot().partitioner());
     pending = new PendingIndex(overlay);
@@ -276,20 +274,19 @@ public final class Scheduler {
   public void submit() {
     long beganNanos = context.clock().monotonicNanos();
     boolean isTurn = beganNanos >= pacer.nextTurnNanos();
+    prices.advance(beganNanos, context.ports().platform().idleNanos());
     runUnlessEnded(() -> hurry(isTurn));
-    packets.relay().flushUrgent(beganNanos, pacer.urgentGapNanos());
+    packets.relay().flushUrgent(beganNanos, prices.packetNanos());
     if (isTurn) {
       runUnlessEnded(this::takeTurn);
-      long priceNanos =
-          Math.max(
-              price.nanosAt(beganNanos, context.ports().platform().idleNanos()),
-              backlogPrice.nanosAt(beganNanos));
-      pacer.took(beganNanos, packets.relay().flush(), priceNanos);
+      pacer.took(beganNanos, packets.relay().waitingCount(), prices);
     }
+    long sendAtNanos =
+        packets.relay().flush(context.clock().monotonicNanos(), prices.packetNanos());
     long nowNanos = context.clock().monotonicNanos();
     long dueNanos = actors == null || hasEnded ? ActorContext.NEVER : actors.wakeAtNanos(nowNanos);
-    boolean isDone = isTurn && packets.relay().isEmpty();
-    timer.wakeBy(Math.max(pacer.nextTurnNanos(), isDone ? dueNanos : nowNanos), nowNanos);
+    long workNanos = isTurn ? Math.min(dueNanos, sendAtNanos) : nowNanos;
+    timer.wakeBy(Math.max(pacer.nextTurnNanos(), workNanos), nowNanos);
     boolean isInAHurry = actors != null && actors.isInAHurry(nowNanos);
     context.ports().platform().rest(isInAHurry ? 0 : pacer.restNanos(nowNanos));
   }
@@ -327,7 +324,7 @@ public final class Scheduler {
 
   /** Says that a ping to another member took that long. */
   public void noteRoundTrip(long micros) {
-    price.noteRoundTrip(1_000 * micros);
+    prices.noteRoundTrip(1_000 * micros);
   }
 
   public void tick() {
@@ -497,8 +494,7 @@ public final class Scheduler {
       case SchedulerControl.CutReplay() -> cut(overlay.cut());
       case SchedulerControl.Closed closed -> ordering.closed(from, closed);
       case SchedulerControl.Spooling _ -> {}
-      case SchedulerControl.Backlog() ->
-          backlogPrice.heardOfBacklog(context.clock().monotonicNanos());
+      case SchedulerControl.Backlog() -> prices.heardOfBacklog(context.clock().monotonicNanos());
       case SchedulerControl.HostsLoaded(int load) -> ordering.hostsLoaded(from, load);
       case SchedulerControl.CutWanted(long number) -> ordering.cutWanted(number);
       case SchedulerControl.FullOfChanges(boolean isFull) -> ordering.fullOfChanges(from, isFull);

@@ -133,7 +133,7 @@ public sealed interface SchedulerControl {
   @Tag(value = 10, since = ClusterVersion.V0_4_0)
   record Spooling(@Tag(1) boolean isOn) implements SchedulerControl {}
 
-  /** The sender's host cannot keep up. See {@link BacklogPrice}. */
+  /** The sender's host cannot keep up. See {@link Prices}. */
   @Tag(value = 15, since = ClusterVersion.V0_4_0)
   record Backlog() implements SchedulerControl {}
 

@@ -1,9 +1,11 @@
 package baton.engine.cluster.serving;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import baton.engine.cluster.layout.PacketRoutes;
 import baton.engine.cluster.wire.Message;
+import baton.engine.scheduler.common.ActorContext;
 import baton.steps.bytes.ByteSlice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PacketRelayTest {
   private static final Message.Packet PLAIN = new Message.Packet(0, new byte[1]);
   private static final Message.Packet URGENT = new Message.Packet(1, new byte[1]);
+  private static final long PRICE_NANOS = 200_000;
   private static final int NO_HUBS = Integer.MAX_VALUE;
 
   private final class Node implements PacketRelay.Receiver {
@@ -59,7 +62,8 @@ class PacketRelayTest {
     }
 
     boolean isIdle() {
-      return relay.isEmpty() && bundlesByNeighbour.values().stream().allMatch(Queue::isEmpty);
+      return relay.waitingCount() == 0
+          && bundlesByNeighbour.values().stream().allMatch(Queue::isEmpty);
     }
   }
 
@@ -110,20 +114,54 @@ class PacketRelayTest {
   }
 
   @Test
-  void anUrgentBundleLeavesEarlyAndTakesThePlaceOfTheTurnsOwn() {
-    form(3, NO_HUBS);
+  void busyLinksTakeTurnsAndAnUrgentOneHasMore() {
+    form(5, NO_HUBS);
     PacketRelay relay = nodes.getFirst().relay;
-    relay.send(1, URGENT);
-    relay.send(2, PLAIN);
-    relay.flushUrgent(0, 10);
-    relay.send(1, URGENT);
-    relay.flushUrgent(9, 10);
-    assertThat(relay.sentCount()).isOne();
+    for (long nowNanos = 0; nowNanos < 1_000 * PRICE_NANOS; nowNanos += PRICE_NANOS) {
+      relay.send(1, URGENT);
+      List.of(2, 3, 4).forEach(to -> relay.send(to, PLAIN));
+      var _ = relay.flush(nowNanos, PRICE_NANOS);
+    }
 
-    assertThat(relay.flush()).isEqualTo(2);
-    assertThat(relay.sentCount()).isEqualTo(2);
-    assertThat(relay.flush()).isOne();
-    assertThat(relay.isEmpty()).isTrue();
+    assertThat(relay.sentCount())
+        .isBetween(1_000L, 1_001 + TurnPacer.MAX_SAVED_NANOS / PRICE_NANOS);
+    assertThat(bundlesAt(1)).isGreaterThan(2 * bundlesAt(2));
+    assertThat(bundlesAt(2)).isGreaterThan(100).isCloseTo(bundlesAt(4), within(2));
+  }
+
+  @Test
+  void aPacketOnAQuietLinkLeavesBeforeThoseOfTheBusyOnes() {
+    form(5, NO_HUBS);
+    PacketRelay relay = nodes.getFirst().relay;
+    long nowNanos = 0;
+    for (long dueNanos = ActorContext.NEVER;
+        dueNanos == ActorContext.NEVER;
+        nowNanos += PRICE_NANOS) {
+      List.of(1, 2, 3).forEach(to -> relay.send(to, PLAIN));
+      dueNanos = relay.flush(nowNanos, PRICE_NANOS);
+    }
+
+    relay.send(4, PLAIN);
+    var _ = relay.flush(nowNanos, PRICE_NANOS);
+
+    assertThat(bundlesAt(4)).isOne();
+    assertThat(relay.waitingCount()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 36, 121})
+  void theLeadersRowPassesNothingOn(int count) {
+    PacketRoutes routes = new PacketRoutes(count, NO_HUBS, true);
+    for (int from = 0; from < count; from++) {
+      for (int to = 0; to < count; to++) {
+        int hop = to == from ? to : routes.next(from, to);
+        assertThat(hop == to || hop > routes.nearWorkers().getLast()).isTrue();
+      }
+    }
+  }
+
+  private int bundlesAt(int worker) {
+    return nodes.get(worker).bundlesByNeighbour.get(0).size();
   }
 
   private void form(int count, int maxWithoutHubs) {
@@ -147,7 +185,7 @@ class PacketRelayTest {
             });
         node.relay.flushUrgent(0, 0);
         if (random.nextBoolean()) {
-          node.relay.flush();
+          var _ = node.relay.flush(0, 0);
         }
       }
     }

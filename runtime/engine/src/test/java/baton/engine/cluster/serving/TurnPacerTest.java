@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class TurnPacerTest {
-  private static final long FRAME_NANOS = 150_000;
+  private static final long FRAME_NANOS = 90_000;
 
   private final TurnPacer pacer = new TurnPacer(0);
+  private final Prices prices = new Prices(FRAME_NANOS, 63, 0, 0);
   private long nowNanos;
 
   @Test
@@ -28,9 +29,16 @@ class TurnPacerTest {
   @Test
   void theThreadLooksForUrgentWorkBetweenTurns() {
     waitAfter(100, 63, 0);
-    pacer.took(nowNanos, 63, FRAME_NANOS);
+    pacer.took(nowNanos, 63, prices);
 
     assertThat(pacer.restNanos(nowNanos)).isEqualTo(16 * FRAME_NANOS);
+  }
+
+  @Test
+  void anIdleThreadTakesSeveralTurnsWhileEachLinkSendsOnce() {
+    prices.advance(Prices.PERIOD_NANOS, Prices.PERIOD_NANOS);
+
+    assertThat(waitAfter(100, 63, 0)).isEqualTo(prices.turnNanos()).isLessThan(8 * FRAME_NANOS);
   }
 
   @Test
@@ -41,7 +49,7 @@ class TurnPacerTest {
   private long waitAfter(int turnCount, int framesInEach, long workNanos) {
     long waitNanos = 0;
     for (int turn = 0; turn < turnCount; turn++) {
-      pacer.took(nowNanos, framesInEach, FRAME_NANOS);
+      pacer.took(nowNanos, framesInEach, prices);
       waitNanos = Math.max(0, pacer.nextTurnNanos() - nowNanos - workNanos);
       nowNanos += workNanos + waitNanos;
     }

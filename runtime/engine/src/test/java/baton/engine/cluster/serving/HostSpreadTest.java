@@ -1,0 +1,61 @@
+package baton.engine.cluster.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class HostSpreadTest {
+  private static final int WORKERS = 100;
+  private static final int NEAR = 10;
+
+  private final HostSpread spread = new HostSpread(WORKERS, NEAR);
+
+  @Test
+  void workStaysNearWhileItFitsAndThroughOneBusyPeriod() {
+    assertThat(changesIn(100, 5, 1_000) + changesIn(1, 10, 1_000) + changesIn(100, 5, 1_000))
+        .isZero();
+    assertThat(spread.isNear()).isTrue();
+  }
+
+  @Test
+  void aSteadyLoadThatDidNotFitStaysSpread() {
+    assertThat(changesIn(2, 7, 1_000)).isOne();
+
+    assertThat(changesIn(1_000, 6, 1_000)).isZero();
+    assertThat(spread.isNear()).isFalse();
+  }
+
+  @Test
+  void workReturnsOnceTheRateHasFallen() {
+    changesIn(10, 20, 1_000);
+
+    assertThat(changesIn(20, 15, 500)).isEqualTo(2);
+    assertThat(changesIn(1_000, 15, 500)).as("it did not fit, and is not tried again").isZero();
+  }
+
+  @Test
+  void workReturnsOnceItsRequestsAreCheaper() {
+    changesIn(10, 100, 100);
+
+    assertThat(changesIn(12, 15, 1_000)).isOne();
+    assertThat(spread.isNear()).isTrue();
+  }
+
+  @Test
+  void workThatCannotFitIsNotTriedHoweverItFalls() {
+    changesIn(10, 100, 1_000);
+
+    assertThat(changesIn(1_000, 30, 100)).isZero();
+  }
+
+  private int changesIn(int periodCount, int fullHostCount, long requestCount) {
+    for (int worker = 0; worker < WORKERS; worker++) {
+      spread.heard(worker, fullHostCount * HostSpread.FULL_LOAD / WORKERS);
+    }
+    int changeCount = 0;
+    for (int period = 0; period < periodCount; period++) {
+      changeCount += spread.endPeriod(requestCount) ? 1 : 0;
+    }
+    return changeCount;
+  }
+}
