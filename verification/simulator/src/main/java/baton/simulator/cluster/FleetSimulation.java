@@ -99,19 +99,16 @@ public final class FleetSimulation {
 
   /** The rank of the worker that has hosted the most requests. */
   public int busiestHost() {
-    List<SimulatedMachine> members = members();
-    return members.indexOf(
-        Collections.max(
-            members,
-            Comparator.comparingLong(
-                machine ->
-                    machine
-                        .process()
-                        .orElseThrow()
-                        .worker
-                        .status()
-                        .counters()
-                        .getOrDefault("hosted_requests", 0L))));
+    List<Long> counts = hostedCounts();
+    return counts.indexOf(Collections.max(counts));
+  }
+
+  /** How many requests each worker has hosted so far, by rank. */
+  public List<Long> hostedCounts() {
+    return members().stream()
+        .map(machine -> machine.process().orElseThrow().worker.status().counters())
+        .map(counters -> counters.getOrDefault("hosted_requests", 0L))
+        .toList();
   }
 
   public void idle(long micros) {

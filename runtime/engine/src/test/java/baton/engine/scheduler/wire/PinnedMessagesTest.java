@@ -70,7 +70,7 @@ class PinnedMessagesTest {
     }
     return switch (named.getSimpleName()) {
       case "boolean" -> number % 2 == 0;
-      case "int" -> 100 + number;
+      case "int", "Integer" -> 100 + number;
       case "long" -> (1L << 40) + number;
       case "String" -> "text " + number;
       case "byte[]" -> new byte[] {(byte) number};
