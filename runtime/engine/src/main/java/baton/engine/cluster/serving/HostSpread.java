@@ -1,6 +1,8 @@
 package baton.engine.cluster.serving;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A heuristic of the leader's: whether requests run only on the hosts near it, or on all. A batch
@@ -10,7 +12,8 @@ import java.util.Arrays;
  *
  * <p>Work that is spread thinly takes up to three times as long, so its load only suggests that it
  * would fit the near hosts again. They are tried once it has clearly fallen, and so a steady load
- * never goes to and fro.
+ * never goes to and fro. The objects take seconds to move, so a try is judged by the near hosts'
+ * own load.
  */
 final class HostSpread {
   /** A member reports the load of its hosts this often, if that has changed. */
@@ -30,7 +33,7 @@ final class HostSpread {
   private static final int PERIODS_TO_RETURN = 12;
 
   private final int[] loads;
-  private final long nearCapacity;
+  private final List<Integer> nearWorkers;
   private boolean isNear = true;
   private int periodsAgainst;
 
@@ -38,9 +41,9 @@ final class HostSpread {
   private long peakPercent;
   private long peakRequestCount;
 
-  HostSpread(int workerCount, int nearCount) {
+  HostSpread(int workerCount, List<Integer> nearWorkers) {
     loads = new int[workerCount];
-    nearCapacity = (long) FULL_LOAD * nearCount;
+    this.nearWorkers = nearWorkers;
   }
 
   void heard(int worker, int load) {
@@ -53,13 +56,14 @@ final class HostSpread {
 
   /** Ends a period that had so many requests, and returns whether {@link #isNear} has changed. */
   boolean endPeriod(long requestCount) {
-    long percent = 100L * Arrays.stream(loads).sum() / nearCapacity;
+    long percent = percentOf(Arrays.stream(loads));
+    long nearPercent = percentOf(nearWorkers.stream().mapToInt(worker -> loads[worker]));
     peakPercent = isNear ? percent : Math.max(peakPercent, percent);
     peakRequestCount = isNear ? requestCount : Math.max(peakRequestCount, requestCount);
     boolean hasFallen = 2 * percent <= peakPercent || 3 * requestCount <= 2 * peakRequestCount;
     boolean fitsNear =
         isNear
-            ? percent <= MAX_NEAR_PERCENT
+            ? nearPercent <= MAX_NEAR_PERCENT && percent <= PERHAPS_NEAR_PERCENT
             : percent <= (hasFallen ? PERHAPS_NEAR_PERCENT : SURELY_NEAR_PERCENT);
     periodsAgainst = fitsNear == isNear ? 0 : periodsAgainst + 1;
     if (periodsAgainst < (isNear ? PERIODS_TO_SPREAD : PERIODS_TO_RETURN)) {
@@ -68,5 +72,9 @@ final class HostSpread {
     isNear = fitsNear;
     periodsAgainst = 0;
     return true;
+  }
+
+  private long percentOf(IntStream someLoads) {
+    return 100L * someLoads.sum() / ((long) FULL_LOAD * nearWorkers.size());
   }
 }

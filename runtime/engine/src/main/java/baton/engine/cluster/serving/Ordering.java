@@ -166,7 +166,7 @@ public final class Ordering {
     announcement = new Periodic(clock);
     hostDrain = new HostDrain(context.channel().roster().size());
     spreadPeriod = new Periodic(clock);
-    spread = new HostSpread(context.channel().roster().size(), packets.nearWorkers().size());
+    spread = new HostSpread(context.channel().roster().size(), packets.nearWorkers());
     delays =
         new BatchDelays(context.telemetry(), context.channel().roster(), clock.monotonicNanos());
     Snapshot snapshot = context.snapshot();

@@ -32,13 +32,13 @@ final class Prices {
   /** A ping and its answer are two messages, and most of their time is that of waking threads. */
   private static final int COSTS_IN_A_ROUND_TRIP = 24;
 
-  private static final long TURN_COST_NANOS = 400_000;
+  private static final long TURN_COST_NANOS = 300_000;
 
   /** A traveller can still make a few hops before its batch's deadline. */
   private static final long MAX_TURN_NANOS = 6_000_000;
 
   /** A worker with few peers has few packets to save, and admits only so much in one turn. */
-  private static final int LINKS_FOR_THE_LONGEST_TURN = 9;
+  private static final long BACKLOG_PACKET_NANOS = 600_000;
 
   private final long maxPacketNanos;
   private final long backlogPacketNanos;
@@ -54,7 +54,7 @@ final class Prices {
   /** Messages count as dear until they are measured. */
   Prices(long maxPacketNanos, int linkCount, long nowNanos, long idleNanos) {
     this.maxPacketNanos = maxPacketNanos;
-    backlogPacketNanos = MAX_TURN_NANOS / (1 + Math.max(LINKS_FOR_THE_LONGEST_TURN, linkCount));
+    backlogPacketNanos = Math.min(BACKLOG_PACKET_NANOS, 2 * MAX_TURN_NANOS / (1 + linkCount));
     costNanos = linkCount > 0 ? maxPacketNanos : MIN_COST_NANOS;
     periodStartNanos = nowNanos;
     idleAtStartNanos = idleNanos;

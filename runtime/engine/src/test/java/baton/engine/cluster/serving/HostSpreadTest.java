@@ -2,13 +2,15 @@ package baton.engine.cluster.serving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HostSpreadTest {
   private static final int WORKERS = 100;
   private static final int NEAR = 10;
 
-  private final HostSpread spread = new HostSpread(WORKERS, NEAR);
+  private final HostSpread spread =
+      new HostSpread(WORKERS, IntStream.range(0, NEAR).boxed().toList());
 
   @Test
   void workStaysNearWhileItFitsAndThroughOneBusyPeriod() {
@@ -48,14 +50,33 @@ class HostSpreadTest {
     assertThat(changesIn(1_000, 30, 100)).isZero();
   }
 
+  @Test
+  void workThatIsStillOnItsWayBackIsNotSpreadAgain() {
+    loadFirst(WORKERS, 9);
+
+    assertThat(IntStream.range(0, 20)).noneMatch(_ -> spread.endPeriod(1_000));
+  }
+
+  @Test
+  void workThatAFailoverFindsOnAllHostsStaysThereIfItCannotFit() {
+    loadFirst(WORKERS, 30);
+
+    assertThat(IntStream.range(0, 2).filter(_ -> spread.endPeriod(1_000)).count()).isOne();
+  }
+
   private int changesIn(int periodCount, int fullHostCount, long requestCount) {
-    for (int worker = 0; worker < WORKERS; worker++) {
-      spread.heard(worker, fullHostCount * HostSpread.FULL_LOAD / WORKERS);
-    }
     int changeCount = 0;
     for (int period = 0; period < periodCount; period++) {
+      loadFirst(spread.isNear() ? NEAR : WORKERS, fullHostCount);
       changeCount += spread.endPeriod(requestCount) ? 1 : 0;
     }
     return changeCount;
+  }
+
+  private void loadFirst(int hostCount, int fullHostCount) {
+    for (int worker = 0; worker < WORKERS; worker++) {
+      spread.heard(
+          worker, worker < hostCount ? fullHostCount * HostSpread.FULL_LOAD / hostCount : 0);
+    }
   }
 }

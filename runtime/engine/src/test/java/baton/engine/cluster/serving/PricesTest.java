@@ -75,8 +75,8 @@ class PricesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1_200_000", "9, 6_000_000", "19, 6_000_000"})
-  void underABacklogEveryLinkSendsWithinTheLongestTurn(int linkCount, long roundNanos) {
+  @CsvSource({"1, 1_200_000", "9, 6_000_000", "39, 12_000_000"})
+  void underABacklogEveryLinkSendsWithinTwoOfTheLongestTurns(int linkCount, long roundNanos) {
     price = new Prices(MAX_NANOS, linkCount, 0, 0);
     price.heardOfBacklog(0);
 
