@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
 /** One benchmark from start to finish, on a cluster that already runs the application. */
 final class Bench {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final int WORKERS_FOR_ONE_AWAY = 25;
 
   /** The JIT has settled when no worker compiles for more than this part of the time. */
   private static final double SETTLED_COMPILING_SHARE = 0.05;
@@ -63,7 +64,8 @@ final class Bench {
   }
 
   BenchReport run() throws IOException, InterruptedException {
-    HttpGets.awaitReady(urls, START_TIMEOUT);
+    // Among many machines, one or two are often away for being slow.
+    HttpGets.awaitReady(urls, urls.size() / WORKERS_FOR_ONE_AWAY, START_TIMEOUT);
     long readyNanos = System.nanoTime();
     // An opening has drivers of its own, so that it finds no connection open.
     try (Drivers early = newDrivers();

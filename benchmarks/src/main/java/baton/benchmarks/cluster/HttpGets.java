@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -73,14 +74,22 @@ public final class HttpGets {
 
   public static void awaitReady(List<URI> workers, Duration timeout)
       throws IOException, InterruptedException {
+    awaitReady(workers, 0, timeout);
+  }
+
+  /** Waits for all but so many of them. */
+  public static void awaitReady(List<URI> workers, int maxAwayCount, Duration timeout)
+      throws IOException, InterruptedException {
     long start = System.nanoTime();
-    for (URI worker : workers) {
-      while (!isReady(worker)) {
-        if (System.nanoTime() - start > timeout.toNanos()) {
-          throw new IOException(worker + " was not ready within " + timeout.toSeconds() + " s.");
-        }
-        Thread.sleep(100);
+    List<URI> away = new ArrayList<>(workers);
+    for (away.removeIf(HttpGets::isReady);
+        away.size() > maxAwayCount;
+        away.removeIf(HttpGets::isReady)) {
+      if (System.nanoTime() - start > timeout.toNanos()) {
+        throw new IOException(
+            away.getFirst() + " was not ready within " + timeout.toSeconds() + " s.");
       }
+      Thread.sleep(100);
     }
   }
 }
