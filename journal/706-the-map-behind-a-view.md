@@ -11,7 +11,8 @@
 | Refuse such calls | They are ordinary code. |
 | **Read the view's field** | Chosen, and the only one built. It is exact, and the guess is gone. |
 
-A map counts if the call has a view of it, and all its keys and values as collections. The digest is of its entries, in the same form as before.
+A view is paired with the other view of its map, or else with a copy of that in the map's order. The digest is of the two places and the entries.
+Our first form had no places, and took a copy in any order. An independent test, `retries-of-views`, swapped two maps unnoticed, and got a 409 for the same bytes. It also wants a 409 for a fixed list of the keys beside the `values()` of one map in two orders. That stays a retry, since it is what the same code sends from two JVMs.
 The price is `sun.misc.Unsafe`, unless `java.util` is open. Java 24 and later print one warning, and only in a process that passes a view or a wrapper beside another collection of its size. A JVM that forbids it sends no such digest, as in 0.4.0.
 A set that is no view may still come in any order, so a copy of the keys in a set is not paired with a copy of the values.
 

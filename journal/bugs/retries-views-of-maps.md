@@ -8,6 +8,6 @@
 
 **Fix.** [It reads which map that is](../706-the-map-behind-a-view.md).
 
-**Test.** `ClientValuesTest`, whose three expected failures now hold.
+**Test.** `ClientValuesTest`, whose three expected failures now hold. An independent test of the fix, `retries-of-views`, added two maps that change places, a wider copy, and values that are not sent.
 
 **Cost.** One warning from Java 24 on, in a client that makes such a call.

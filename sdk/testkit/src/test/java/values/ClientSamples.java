@@ -240,6 +240,15 @@ public final class ClientSamples {
   }
 
   @Workflow
+  public static String move(
+      Collection<String> payers,
+      Collection<Long> debits,
+      Collection<String> payees,
+      Collection<Long> credits) {
+    return zip(payers, debits) + " to " + zip(payees, credits);
+  }
+
+  @Workflow
   public static boolean isOne(Collection<String> first, Collection<String> second) {
     return first == second;
   }

@@ -23,7 +23,8 @@ import java.util.regex.Pattern;
 /**
  * Digests what a call's JSON does not show, so that a worker can tell it from another call with the
  * same JSON. The first digest is of the parts' traits: kinds of collection, constants, and objects
- * that come twice. The second, if a map's keys and values are passed apart, is of its entries.
+ * that come twice. The second, if a map's keys and values are passed apart, is of their places and
+ * its entries.
  *
  * <p>Neither depends on the order of a set or a map, on a cache, on a field that is null, or on
  * which constants this JVM can name, since those may differ in a retry. Workers store both, so
@@ -72,7 +73,7 @@ final class CallDigests {
       addTrait(place, kind.name());
     }
     if (kind.isCollection() || kind == PartKind.ARRAY) {
-      views.add(part.parts(), /* mayBeView= */ identity == null && !(value instanceof List));
+      views.add(place, part.parts(), /* mayBeView= */ identity == null && !(value instanceof List));
     }
   }
 
@@ -112,15 +113,15 @@ final class CallDigests {
         all.add("=" + digestOfSet(places.stream().map(Place::toString).toList()));
       }
     }
-    List<String> maps = views.passedApart().stream().map(this::digestOfEntries).distinct().toList();
+    List<String> maps = views.pairs().stream().map(this::digestOfPair).distinct().toList();
     return (all.isEmpty() ? PLAIN : digestOfSet(all))
         + (maps.isEmpty() ? "" : "." + digestOfSet(maps));
   }
 
-  private String digestOfEntries(Map<?, ?> map) {
+  private String digestOfPair(SplitMaps.Pair pair) {
     List<String> entries = new ArrayList<>();
-    map.forEach((key, value) -> entries.add(digestOfValue(key) + digestOfValue(value)));
-    return digestOfSet(entries);
+    pair.map().forEach((key, value) -> entries.add(digestOfValue(key) + digestOfValue(value)));
+    return digest(List.of(pair.keys().toString(), pair.values().toString(), digestOfSet(entries)));
   }
 
   private String digestOfValue(Object value) {

@@ -593,6 +593,41 @@ class ClientValuesTest {
   }
 
   @Test
+  void twoMapsMayNotChangePlaces() {
+    Map<String, Long> one = table("a", 1, "b", 900);
+    Map<String, Long> other = table("a", 900, "b", 1);
+    Call<String> first =
+        Call.of(ClientSamples::move, one.keySet(), one.values(), other.keySet(), other.values());
+
+    assertDiffer(
+        first,
+        Call.of(ClientSamples::move, other.keySet(), other.values(), one.keySet(), one.values()));
+    assertDiffer(
+        first,
+        Call.of(ClientSamples::move, one.keySet(), other.values(), other.keySet(), one.values()));
+  }
+
+  @Test
+  void aRetryMayHideOtherValuesBehindTheSameKeys() {
+    List<Long> cents = List.of(1L, 2L);
+
+    assertAlike(
+        Call.of(ClientSamples::zip, table("a", 1, "b", 2).keySet(), cents),
+        Call.of(ClientSamples::zip, table("a", 2, "b", 1).keySet(), cents));
+  }
+
+  @Test
+  void aCopyOfAMapsValuesMayBeWider() {
+    Map<String, Integer> one = new LinkedHashMap<>(new TreeMap<>(Map.of("a", 1, "b", 900)));
+    Map<String, Integer> other =
+        new LinkedHashMap<>(new TreeMap<>(Map.of("a", 900, "b", 1)).reversed());
+
+    assertDiffer(
+        Call.of(ClientSamples::zip, one.keySet(), List.of(1L, 900L)),
+        Call.of(ClientSamples::zip, other.keySet(), List.of(1L, 900L)));
+  }
+
+  @Test
   void whatAViewHidesIsNeitherSentNorHashed() {
     List<Object> cycle = new ArrayList<>();
     cycle.add(List.of(cycle));
