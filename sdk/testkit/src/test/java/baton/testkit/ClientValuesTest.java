@@ -592,6 +592,16 @@ class ClientValuesTest {
     }
   }
 
+  /** The workflow pairs them otherwise, but one program may send both from two JVMs. */
+  @Test
+  void knownIssueAFixedListOfKeysIsNotPairedWithValuesInAnotherOrder() {
+    List<String> names = List.of("Aa", "BB");
+
+    assertAlike(
+        Call.of(ClientSamples::zip, names, table("Aa", 1, "BB", 900).values()),
+        Call.of(ClientSamples::zip, names, table("BB", 900, "Aa", 1).values()));
+  }
+
   @Test
   void twoMapsMayNotChangePlaces() {
     Map<String, Long> one = table("a", 1, "b", 900);
