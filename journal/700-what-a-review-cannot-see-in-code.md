@@ -16,6 +16,8 @@ mvn -pl tools/compiler -am test -Dtest='OldMeaningsTest,MisplacedKeysTest,LargeI
 
 The first rule counted every `String` that code reads. It refused a run that returns "done", in a test that had nothing to do with units. The search has the stored value at hand, so a text now counts only if it has a digit. A text that only clients see never counts, like the reply to an earlier call. Any other value does, since a client cannot tell a 25 from before the deploy from a 25 after it.
 
+An independent test then read "25" through an interface, and from a later deploy. To delete the search for readers, and count every text with a digit, was tried. It refused 15 of the 16 stories of `ReleaseStoriesTest`, whose runs return "edition 2", and would refuse any that returns an order's ID. So the search follows interfaces, and a text that is just a number always counts. A later reader of "$25" is open.
+
 ## Code that 0.4.0 kept
 
 Its history is unknown. To presume every migration would refuse the upgrade's own deploy for runs that 0.4.0 had accepted with a flag. But 0.4.0 did judge all the code that a run could reach then. So the presumption is handed on beside the history, and counts only in a deploy in which a reachable wait loses its move.

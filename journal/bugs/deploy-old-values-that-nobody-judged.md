@@ -1,6 +1,6 @@
 # Old units in an ended run's result, and in code that 0.4.0 had kept
 
-**Found by** an independent test of the rules for migrations, beside `rollout-5`, and by the author of the fix for `releases-5`, who left it as an expected failure.
+**Found by** an independent test of the rules for migrations, beside `rollout-5`, and by the author of the fix for `releases-5`, who left it as an expected failure. A test of the fix, `text-results`, got a text past it through an interface, and with a later reader.
 
 **How it showed.** A `Run<Long>` had ended with 25. A migration to cents was accepted, and a workflow then charged `result()`: 25 cents for $25. In the other, 0.4.0 had accepted a migration beside a move. After the upgrade the move was deleted, and the revived code charged the same.
 

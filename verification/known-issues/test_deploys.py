@@ -8,8 +8,8 @@ import time
 from pathlib import Path
 from urllib.parse import urlencode
 
-from marks import not_in_ci, promise
-from rig import IMPORTS, Client, Site, app, baton, connect, jar, send, wait, write
+from marks import known_issue, not_in_ci, promise
+from rig import IMPORTS, Client, Site, app, baton, connect, jar, send, settings, wait, write
 from toolchains import CLASS_PATH, jdk
 
 UNRELATED = "@Workflow public static void ping() {}"
@@ -299,8 +299,7 @@ def test_the_result_of_an_ended_run_follows_a_change_of_unit(control):
     promise(balance == 7_500, f"$100 less $25 left {balance} cents")
 
 
-def test_a_small_added_field_leaves_an_entity_within_its_limit(control):
-    source = """
+SHELF = """
       static final class Product { %s }
       public static class Shelf extends Entity {
         private final List<Product> products = new ArrayList<>();
@@ -308,11 +307,27 @@ def test_a_small_added_field_leaves_an_entity_within_its_limit(control):
         @Workflow public void add(int count) { for (int i = 0; i < count; i++) products.add(new Product()); }
       }
       @Workflow public static void open() { new Shelf("s"); }"""
-    site = Site(app(source % ""), "--set=valueBytes=100000").up()
+
+
+def test_a_small_added_field_leaves_an_entity_within_its_limit(control):
+    site = Site(app(SHELF % ""), "--set=valueBytes=100000").up()
     site.call("Shop/open")
     site.call("Shelf/s/add", 10 if control else 1_000)
-    assert site.deploy(app(source % "" + UNRELATED), "--dry-run")  # It waits for a snapshot with those.
-    is_accepted = site.deploy(app(source % "final long[] sold = new long[24];"))
+    assert site.deploy(app(SHELF % "" + UNRELATED), "--dry-run")  # It waits for a snapshot with those.
+    is_accepted = site.deploy(app(SHELF % "final long[] sold = new long[24];"))
     assert is_accepted or not control
+    outcome = site.outcome("Shelf/s/add", 1)
+    promise(outcome is None, f"adding one more gave {outcome}")
+
+
+@known_issue("since-the-snapshot")
+def test_a_small_added_field_is_held_against_the_latest_writes(control):
+    site = Site(app(SHELF % ""), *settings(valueBytes=100_000, snapshotMillis=500 if control else 3_600_000)).up()
+    site.call("Shop/open")
+    site.call("Shelf/s/add", 1)
+    assert site.deploy(app(SHELF % "" + UNRELATED))  # Its switch takes a snapshot with every class.
+    site.call("Shelf/s/add", 1_000)
+    assert not control or site.deploy(app(SHELF % ""), "--dry-run")
+    site.deploy(app(SHELF % "final long[] sold = new long[24];"))
     outcome = site.outcome("Shelf/s/add", 1)
     promise(outcome is None, f"adding one more gave {outcome}")

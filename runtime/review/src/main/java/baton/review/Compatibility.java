@@ -32,7 +32,6 @@ import baton.review.upgrade.StoredCode;
 import baton.review.upgrade.StoredPaths;
 import baton.review.upgrade.StoredSchema;
 import baton.review.upgrade.Upgrade;
-import baton.review.upgrade.UsedResults;
 import baton.review.upgrade.Version;
 import baton.steps.Limits;
 import baton.steps.calls.OldEffectNames;
@@ -300,7 +299,6 @@ public final class Compatibility {
         Literals.fromBytes(program.resource(Literals.RESOURCE)),
         FieldUses.fromBytes(program.resource(FieldUses.RESOURCE)),
         StoredSchema.fromBytes(program.resource(StoredSchema.RESOURCE)),
-        DeclaredMigration.fromBytes(program.resource(DeclaredMigration.RESOURCE)),
-        UsedResults.fromBytes(program.resource(UsedResults.RESOURCE)));
+        DeclaredMigration.fromBytes(program.resource(DeclaredMigration.RESOURCE)));
   }
 }

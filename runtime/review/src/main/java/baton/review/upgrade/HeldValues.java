@@ -69,7 +69,6 @@ public final class HeldValues {
     for (Class<?> type : unwaived.isEmpty() ? Set.<Class<?>>of() : stored.classes()) {
       if (HiddenRun.isRun(type)
           && mapping.successor(type) instanceof Class<?> successor
-          && next.usedResults().runs().contains(successor.getName())
           && isValue(resultOf(type), new HashSet<>())
           && !migratesItsResult(type, successor)) {
         refusals.put(type.getSimpleName(), refusalOfResult(type));
@@ -78,9 +77,13 @@ public final class HeldValues {
     return refusals;
   }
 
-  /** A text without a digit, such as "paid", has none. */
-  static boolean mayHaveAUnit(Object result) {
-    return !(result instanceof String text) || text.chars().anyMatch(Character::isDigit);
+  /**
+   * A text such as "paid" has none. Nor has one such as "order 17", unless code reads it and so may
+   * take it apart.
+   */
+  static boolean mayHaveAUnit(Object result, boolean isUsed) {
+    return !(result instanceof String text)
+        || text.matches(isUsed ? "(?s).*\\d.*" : "[-+]?\\d[\\d.,]*");
   }
 
   private static DeclaredType resultOf(Class<?> run) {

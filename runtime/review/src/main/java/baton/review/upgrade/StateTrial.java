@@ -34,6 +34,7 @@ public final class StateTrial implements Program.StateCheck {
               plan.obstacleIn(typeName + "/" + key, reader.kindsIn(typeName, key, state)));
     }
     if (!plan.heldResults().isEmpty()) {
+      UsedResults used = UsedResults.fromBytes(next.resource(UsedResults.RESOURCE));
       Sandbox sandbox = ((CompiledProgram) next).newSandbox();
       checks.add(
           (typeName, key, state) ->
@@ -42,7 +43,10 @@ public final class StateTrial implements Program.StateCheck {
                       _ ->
                           sandbox
                               .resultOf(typeName, key, state)
-                              .filter(HeldValues::mayHaveAUnit)
+                              .filter(
+                                  result ->
+                                      HeldValues.mayHaveAUnit(
+                                          result, used.runs().contains(typeName)))
                               .isPresent())
                   .map(refusal -> "%s/%s %s".formatted(typeName, key, refusal)));
     }

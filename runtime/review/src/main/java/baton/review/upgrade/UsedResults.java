@@ -5,7 +5,7 @@ import baton.steps.bytes.ByteWriter;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** The binary names of the classes of runs with whose results code or a client may compute. */
+/** The simple names of the classes of runs with whose results code or a client may compute. */
 public record UsedResults(Set<String> runs) {
   public static final String RESOURCE = "META-INF/baton/used-results";
 

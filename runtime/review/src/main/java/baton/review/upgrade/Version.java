@@ -22,5 +22,4 @@ public record Version(
     Literals literals,
     FieldUses fieldUses,
     StoredSchema schema,
-    List<DeclaredMigration> migrations,
-    UsedResults usedResults) {}
+    List<DeclaredMigration> migrations) {}

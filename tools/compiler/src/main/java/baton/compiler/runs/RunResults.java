@@ -5,7 +5,6 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
 import baton.compiler.check.reach.CallTarget;
-import baton.compiler.code.Names;
 import baton.review.upgrade.UsedResults;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -30,7 +29,7 @@ public final class RunResults {
         new OptIns(application)
             .implementing(OptIns.RUN).stream()
                 .filter(run -> userOf(run).isPresent())
-                .map(run -> Names.binary(run.name))
+                .map(Application::simpleName)
                 .collect(Collectors.toSet()));
   }
 
@@ -47,17 +46,19 @@ public final class RunResults {
   private boolean asksFor(ClassNode run, Method method) {
     return Stream.of(method.node().instructions.toArray())
         .map(CallTarget::of)
-        .filter(call -> call != null && isAskedForBy(call))
+        .filter(call -> call != null && isNamedResult(call))
         .anyMatch(
             call ->
-                hierarchy.isSubtype(run.name, call.owner())
-                    || hierarchy.isSubtype(call.owner(), run.name));
+                hierarchy.subtypes(run.name).stream()
+                    .anyMatch(each -> hierarchy.isSubtype(each.name, call.owner())));
+  }
+
+  private static boolean isNamedResult(CallTarget call) {
+    return call.name().equals("result") && call.descriptor().startsWith("()");
   }
 
   /** Whether it calls {@code result()} of any run. */
   public boolean isAskedForBy(CallTarget call) {
-    return call.name().equals("result")
-        && call.descriptor().startsWith("()")
-        && hierarchy.isSubtype(call.owner(), OptIns.RUN);
+    return isNamedResult(call) && hierarchy.isSubtype(call.owner(), OptIns.RUN);
   }
 }

@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -252,7 +253,8 @@ class OldMeaningsTest {
       value = {
         "Long | price | | 100 * result",
         "long[] | new long[] {price} | | new long[] {100 * result[0]}",
-        "String | \"\" + price | String read() { return result().orElseThrow(); } | result + \"00\""
+        "String | \"\" + price | | result + \"00\"",
+        "String | \"$\" + price | String read() { return result().orElseThrow(); } | result + \"00\""
       })
   void theResultOfAnEndedRunMustBeConverted(
       String type, String result, String reader, String conversion) {
@@ -287,6 +289,27 @@ class OldMeaningsTest {
     endWith(type, result, members);
 
     assertThat(deploy(1)).isEmpty();
+  }
+
+  @Test
+  void aTextCountsIfItIsReadThroughAnInterface() {
+    endWith("String", "\"$\" + price", "");
+    source =
+        source.replace("Run<String>", "Run<String> implements Priced")
+            + "interface Priced { Optional<String> result(); static String of(Priced p) { return p.result().get(); } }";
+
+    assertThat(deploy(1)).singleElement().asString().contains("Job/a has ended");
+  }
+
+  /** In docs/known-issues.md. */
+  @Test
+  void knownIssueANumberInATextGetsItsFirstReaderAfterAMigration() {
+    endWith("String", "\"$\" + price", "«¦¦String read() { return result().orElseThrow(); }»");
+
+    boolean areBothAccepted = deploy(1).isEmpty() && deploy(2).isEmpty();
+
+    assertThatThrownBy(() -> assertThat(areBothAccepted).isFalse())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -196,12 +196,11 @@ class RunDeploysTest {
   void whatKeptCodeUsesKeepsItsSignatureUntilItsRunsHaveEnded(
       String use, String members, String problem) {
     String source =
-        SOURCE
-            .formatted(
-                "",
-                "await(\"go\", () -> signals > 0); return \"\"« + %s¦»;".formatted(use),
-                members)
-            .replace("job.result().orElse(null)", "null"); // Its result may be in an old unit.
+        SOURCE.formatted(
+            "",
+            "await(\"go\", () -> signals > 0); return (\"\"« + %s¦»).isEmpty() ? \"none\" : \"some\";"
+                .formatted(use),
+            members);
     deploys = new Deploys(source.replaceAll(EditMatrix.EDIT, "$1"));
     deploys.write("begin", "[\"a\"]");
     String next = source.replaceAll(EditMatrix.EDIT, "$2");

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /**
  * Answers the questions of one deploy's reviews from a snapshot. It keeps its place if the log
- * fails, and what took a whole reading serves later snapshots too, as {@link KeptRuns} explains.
+ * fails, and the kinds in use serve later snapshots too, as {@link KeptRuns} explains.
  */
 final class SnapshotSurvey implements StoredState {
   private static final long SAMPLED_BYTES = 8 << 20;
@@ -49,6 +49,9 @@ final class SnapshotSurvey implements StoredState {
   }
 
   StoredState at(Snapshot snapshot) {
+    if (latest != null && latest.number() != snapshot.number()) {
+      largeBytes = Long.MAX_VALUE;
+    }
     latest = snapshot;
     return this;
   }
