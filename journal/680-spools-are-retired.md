@@ -24,6 +24,19 @@ A note is needed only until a leader has listed the spool in a later epoch, and 
 **Workers of 0.4.0** know no notes, and rely on the copier, which is gone. With log nodes upgraded first, they would have lost commits where 0.4.0 did not: after two disks were replaced in turn. So the note of a loss has a value that they take for damage, and they do without that spool.
 They then wait in a case where this release goes on: one lost spool beside a restarted one. Starting one new worker ends that.
 
+## The scripts
+
+[The independent tests' scripts](results/spools-retired.tar.gz) now begin with a cluster of 0.4.0 (`OLD_BATON`), upgrade its log nodes under load, and restart workers from this release. Their output is beside them.
+
+| script | verdict |
+| --- | --- |
+| `mended-1`, `mended-3`, also in turn | The workers wait, and the controls hold. On 24bd0272, `mended-3` lost 65 requests |
+| `mended-2` | It serves, and so does its control |
+| `upgrade-1`, which kills a leader of 0.4.0 beside a new worker | That adopts 13 manifests, and loses nothing. The control holds |
+| `spools-1`, `-2`, `-4`, `-5` | They hold. `spools-6` was not run |
+| `spools-3` | Workers of 0.4.0 alone still stall. With one of them upgraded it holds |
+| `mended-3` with workers of 0.4.0 | They serve nothing, and warn of nothing, so the script cannot judge |
+
 ## What is left
 
 - A log node of 0.4.0 cuts a damaged spool off and leaves no sign, and a disk that is under 2 s old looks like a crash. No node can know of either. Each takes a second bad disk, and workers without theirs.

@@ -112,6 +112,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [600. A spool says what it may have lost](600-a-spool-says-what-it-may-have-lost.md)
 - [601. Spools are off](601-spools-are-off.md)
 - [680. Spools are retired](680-spools-are-retired.md)
+- [681. The commit without spools](681-the-commit-without-spools.md)
 - [517. A failover, stage by stage](517-a-failover-stage-by-stage.md)
 - [518. Survivors keep their work](518-survivors-keep-their-work.md)
 - [521. A busy host is a pipeline](521-a-busy-host-is-a-pipeline.md)

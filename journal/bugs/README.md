@@ -58,6 +58,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Requests to the bucket hung, were cut off, or left copies](public-1-requests-to-the-bucket.md)
 - [Tests failed by chance on a crowded host](tests-that-failed-by-chance.md)
 - [mended-1 to 3: a spool forgot its loss, and a new disk waited beside 0.4.0](spools-forget-their-losses.md)
+- [A starved log node set every reply's wait](starved-log-node.md)
 - [spools-2, 4: the cluster went on without commits that two spools had lost](spools-2-two-spools-lose-a-commit.md)
 - [spools-5: one bit in a spool's small file made a node discard its log](spools-5-one-bit-discards-a-disk.md)
 - [spools-1, 3: a takeover waited for a spool whose node was well](spools-1-a-takeover-waits-for-a-fenced-node.md)
