@@ -273,12 +273,15 @@ final class BatchRunner {
     boolean mayWait = parts.nowNanos < batch.patienceEndNanos;
     if (mayWait && cohorts.isFetching(parts.nowNanos)) {
       return;
+    } else if (cohorts.mayAwaitLuggage()) {
+      requests.unpackWhatIsAskedFor();
     }
     while (hasRoomIn(batch) && cohorts.next() instanceof Parcel parcel) {
       require(parcel.arrivedAtSeal <= batch.number, "a request came before its seal", parcel);
       HostRun.Verdict verdict = run.run(parcel, batch, batch.nextPosition());
       long addedBytes = run.takeAddedBytes();
       if (verdict == HostRun.Verdict.MISSING && mayWait && cohorts.fetch(run, parts.nowNanos)) {
+        batch.patienceEndNanos = cohorts.renew(batch.patienceEndNanos, parts.nowNanos);
         pause(batch, SchedulerCounter.COHORT_FETCHES);
         return;
       } else if (verdict == HostRun.Verdict.MISSING && !mayWait && batch.usedCount > 0) {
@@ -290,9 +293,10 @@ final class BatchRunner {
       batch.addedBytes += addedBytes;
     }
     paused = null;
+    boolean isDisputed = cohorts.isDisputed();
     cohorts.close(parts.nowNanos);
     close(batch);
-    if (cohorts.isDisputed() && outbox.self() < context.topology().highestHostInUse()) {
+    if (isDisputed && cohorts.isCrowded()) {
       cohorts.disband().forEach(requests::forwardToHighestHost);
     }
   }

@@ -21,8 +21,8 @@ import java.util.Set;
  * take round trips of their own. So they form a <em>cohort</em>: a batch with fixed members, which
  * keeps its positions while it fetches for all of them at once.
  *
- * <p>No later batch runs on the host meanwhile, so the keys hold still. In return a cohort takes no
- * longer than a lease, and the other batches then get at least as long. Its members run and are
+ * <p>No later batch runs on the host meanwhile, so the keys hold still. In return a cohort takes one
+ * lease, or a few if it has a crowd and round trips are slow, and the other batches then get their turn. Its members run and are
  * judged like any others, so it cannot change a result. See journal page 340.
  */
 final class Cohorts {
@@ -35,8 +35,13 @@ final class Cohorts {
   /** A recall takes two round trips. One that takes longer waits for some request. */
   private static final int FETCHES_IN_A_RECALL = 3;
 
+  // A cohort's first so many round trips renew its lease, up to this many leases in all.
+  private static final int MAX_RENEWALS = 32;
+  private static final int MAX_LEASES = 8;
+
   private final SchedulerTuning tuning;
   private final long leaseNanos;
+  private final boolean isOnHighestHost;
   private final Residents residents;
   private final Fetcher fetcher;
   private final SerialFetches serialFetches;
@@ -54,6 +59,8 @@ final class Cohorts {
 
   private boolean isOpen;
   private long beganNanos;
+  private int renewalCount;
+  private boolean hasMetDelay;
 
   // The member for which it last fetched, what that lacked first, and how many have run since.
   private Parcel lastMissed;
@@ -78,15 +85,17 @@ final class Cohorts {
   private long closedNanos = Long.MIN_VALUE;
   private long tookNanos;
   private long finishedCount;
-  private boolean isDisputed;
+  private long disputeCountAtClose;
 
   Cohorts(
       SchedulerTuning tuning,
+      boolean isOnHighestHost,
       Residents residents,
       Fetcher fetcher,
       SerialFetches serialFetches,
       DryRun dryRun) {
     this.tuning = tuning;
+    this.isOnHighestHost = isOnHighestHost;
     this.residents = residents;
     this.fetcher = fetcher;
     this.serialFetches = serialFetches;
@@ -122,7 +131,10 @@ final class Cohorts {
       return ActorContext.NEVER;
     }
     boolean isMinority = waiting.size() < finishedCount;
-    return closedNanos + Math.min(leaseNanos, (isMinority ? MAJORITY_SHARES : 1) * tookNanos);
+    return closedNanos
+        + (isMinority
+            ? Math.max(tookNanos, Math.min(leaseNanos, MAJORITY_SHARES * tookNanos))
+            : Math.min(leaseNanos, tookNanos));
   }
 
   /** Returns a batch for the oldest of those that wait. */
@@ -138,7 +150,18 @@ final class Cohorts {
   /** Its turn has come. Returns when it must close. */
   long begin(long nowNanos) {
     beganNanos = nowNanos;
+    renewalCount = 0;
     return nowNanos + leaseNanos;
+  }
+
+  /**
+   * It has begun a round trip. Returns when it must now close. A crowd of chains takes one for each
+   * link, and loses them all if it closes before the last, however slow the round trips are.
+   */
+  long renew(long endNanos, long nowNanos) {
+    return isCrowded() && !isDisputed() && renewalCount++ < MAX_RENEWALS
+        ? Math.min(nowNanos + leaseNanos, beganNanos + MAX_LEASES * leaseNanos)
+        : endNanos;
   }
 
   /** Returns the member whose turn it is, or null. */
@@ -220,6 +243,7 @@ final class Cohorts {
     recallEndNanos = ActorContext.NEVER;
     while (!awaited.isEmpty() && !awaited.getFirst().residence.awaitsAnswer()) {
       HostedSlot slot = awaited.removeFirst();
+      hasMetDelay |= slot.residence.isDelayed;
       if (slot.storedOrNull() == ValueSlot.ABSENT) {
         fetchedAbsent.add(slot);
       }
@@ -253,18 +277,24 @@ final class Cohorts {
     isOpen = false;
     closedNanos = nowNanos;
     tookNanos = nowNanos - beganNanos;
-    isDisputed = residents.takeDisputeCount() > finishedCount && isCrowded();
+    disputeCountAtClose = residents.disputeCount();
+    hasMetDelay = false;
     finishedCount = 0;
   }
 
   /**
-   * Whether the last cohort has left a crowd, and since the one before it, other hosts have wanted
-   * more of the cohorts' objects than requests have finished here. A member that meets another
-   * host's object is struck, which changes the keys of all behind it. What was fetched for them
-   * then lies in that host's way, so neither recovers. See journal page 710.
+   * Whether a crowd had better go to the highest host: since the last cohort closed, other hosts
+   * have wanted more of the cohorts' objects than requests have finished here. A member that meets
+   * another host's object is struck, which changes the keys of all behind it. What was fetched for
+   * them then lies in that host's way, so neither recovers. See journal page 710.
    */
   boolean isDisputed() {
-    return isDisputed;
+    return !isOnHighestHost && residents.disputeCount() - disputeCountAtClose > finishedCount;
+  }
+
+  /** Whether a crowd has asked for an object that another holder had. */
+  boolean mayAwaitLuggage() {
+    return hasMetDelay && isCrowded();
   }
 
   /** Returns all that wait, and sends home what was fetched for them. No cohort may be open. */

@@ -63,6 +63,6 @@ final class HostParts {
     serialFetches = new SerialFetches(context, outbox, counters);
     DryRun dryRun =
         new DryRun(context, self, marker, executor, residents, run.placeholders(), counters);
-    cohorts = new Cohorts(tuning, residents, fetcher, serialFetches, dryRun);
+    cohorts = new Cohorts(tuning, self >= context.topology().highestHostInUse(), residents, fetcher, serialFetches, dryRun);
   }
 }

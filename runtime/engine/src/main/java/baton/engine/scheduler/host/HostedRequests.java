@@ -145,6 +145,18 @@ final class HostedRequests {
     undecided.add(parcel);
   }
 
+  /** The queue stands still during a cohort, so its luggage would not come in time otherwise. */
+  void unpackWhatIsAskedFor() {
+    ready.forEach(
+        parcel -> {
+          parcel.openLuggage();
+          if (parcel.luggage.inOrder().stream().anyMatch(residents::hasAskedFor)) {
+            pinNeeds(parcel);
+            fetcher.unpack(parcel);
+          }
+        });
+  }
+
   /** A wide request that finds no room for its pins can wait without any at a slow host. */
   boolean takesRoomForFindings(Parcel parcel) {
     int addedCount = run.findingCount() - ActorContext.MAX_UNCOUNTED_KEYS - parcel.countedPinCount;

@@ -218,11 +218,9 @@ final class Residents {
     }
   }
 
-  /** How many existing objects of its cohorts other hosts have wanted since the last call. */
-  long takeDisputeCount() {
-    long count = disputeCount;
-    disputeCount = 0;
-    return count;
+  /** How many existing objects of its cohorts other hosts have wanted so far. */
+  long disputeCount() {
+    return disputeCount;
   }
 
   /** {@code turnCount} is how many queued requests have had their turns. */

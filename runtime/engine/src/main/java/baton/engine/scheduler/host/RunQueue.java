@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The requests that are ready to run on one host. A seal asks for as many positions as there are
@@ -69,6 +70,11 @@ final class RunQueue {
       next.add(each.next());
     }
     return next;
+  }
+
+  void forEach(Consumer<Parcel> action) {
+    retries.forEach(action);
+    arrivals.forEach(action);
   }
 
   /** Returns null if no request may have that position of the batch. */

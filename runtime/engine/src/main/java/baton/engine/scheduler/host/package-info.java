@@ -16,7 +16,7 @@
  * <p>If a request's keys have changed again by its next try, as those made from the time do, it
  * joins a <em>cohort</em> ({@code Cohorts}). That batch keeps its positions while it finds the keys
  * of all its members ({@code DryRun}), and fetches them together. The host's other batches wait
- * meanwhile, and then get at least as long. Cohorts of two hosts that want the same cold objects
+ * meanwhile, and then get their turn. Cohorts of two hosts that want the same cold objects
  * spoil each other, so a host that loses more objects than it finishes requests hands its crowd to
  * the highest host.
  *
