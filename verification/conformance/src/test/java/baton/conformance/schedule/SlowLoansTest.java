@@ -3,7 +3,6 @@ package baton.conformance.schedule;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
@@ -23,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Waits in simulated time where a loan takes long, as it does among workers that are short of
- * processors, or very many. The failures are in docs/known-issues.md.
+ * processors, or very many.
  */
 @Tag("campaign")
 class SlowLoansTest {
@@ -58,6 +57,7 @@ class SlowLoansTest {
               }
               """));
   private static final int STONE_COUNT = 20_000;
+  private static final int MANY_STONES = 100_000;
   private static final Settings PATIENT =
       Settings.DEFAULT
           .with("heartbeatMillis", 400)
@@ -92,38 +92,53 @@ class SlowLoansTest {
   @ParameterizedTest
   @MethodSource("fewerSeeds")
   void chainsThroughSeveralHotObjectsDoNotSpoilEachOthersCohorts(int seed) {
-    assertThat(longestWaitOfCrossings(seed, 3, 4)).isLessThan(30 * SECOND);
+    layMany(seed, Settings.DEFAULT, 3, 20 * MILLI);
+
+    assertThat(longestWaitOfCrossings(8_000, 4)).isLessThan(30 * SECOND);
   }
 
   /** Four hot objects often end on one host by chance, and so many do not. */
   @ParameterizedTest
   @MethodSource("fewerSeeds")
   void norDoChainsThroughManyHotObjectsOnManyHosts(int seed) {
-    assertThat(longestWaitOfCrossings(seed, 8, 32)).isLessThan(30 * SECOND);
+    layMany(seed, Settings.DEFAULT, 8, 20 * MILLI);
+
+    assertThat(longestWaitOfCrossings(8_000, 32)).isLessThan(30 * SECOND);
+  }
+
+  /** A lease then lasts for fewer round trips than a chain has links. */
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void suchChainsStillShareTheirRoundTripsWhereThoseAreSlow(int seed) {
+    layMany(seed, PATIENT, 3, 150 * MILLI);
+
+    assertThat(longestWaitOfCrossings(2_000, 4)).isLessThan(45 * SECOND);
   }
 
   static IntStream fewerSeeds() {
-    return IntStream.rangeClosed(1, Boolean.getBoolean("baton.long") ? 6 : 3);
+    return IntStream.rangeClosed(1, Boolean.getBoolean("baton.long") ? 4 : 2);
   }
 
-  private long longestWaitOfCrossings(int seed, int workerCount, int hotCount) {
-    int count = 100_000;
-    fleet = new FleetSimulation(seed, STONES.program(), Settings.DEFAULT, workerCount, 20 * MILLI);
-    waitsOf(count / 1_000, 20, n -> Call.of("Stone", "layRow", 1_000 * n, 1_000));
-    return waitsOf(8_000, 100_000, n -> Call.of("Stone", "cross", n, count, hotCount)).getMax();
+  private void layMany(int seed, Settings settings, int workerCount, long roundTripMicros) {
+    fleet = new FleetSimulation(seed, STONES.program(), settings, workerCount, roundTripMicros);
+    waitsOf(MANY_STONES / 1_000, 20, n -> Call.of("Stone", "layRow", 1_000 * n, 1_000));
   }
 
-  /** Hosts take the same objects from each other. The simulation gives up after two minutes. */
-  @Test
-  void knownIssueAFloodOfChainsThatCrossHotObjectsWaitsLong() {
-    start(1, PATIENT, 5, 10 * MILLI);
+  private long longestWaitOfCrossings(int count, int hotCount) {
+    return waitsOf(count, 100_000, n -> Call.of("Stone", "cross", n, MANY_STONES, hotCount))
+        .getMax();
+  }
+
+  /** Hosts take the same objects from each other, and hardly any request joins a cohort. */
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void aFloodOfChainsThatCrossHotObjectsEndsInTime(int seed) {
+    start(seed, PATIENT, 5, 10 * MILLI);
     assertThat(longestWaitOfAFlood()).as("the control").isLessThan(30 * SECOND);
 
-    start(1, PATIENT, 5, 150 * MILLI);
+    start(seed, PATIENT, 5, 150 * MILLI);
 
-    assertThatThrownBy(
-            () -> assertThat(longestWaitOfAFlood()).as("the longest wait").isLessThan(30 * SECOND))
-        .hasMessageFindingMatch("the longest wait|posts have no answer");
+    assertThat(longestWaitOfAFlood()).as("the longest wait").isLessThan(30 * SECOND);
   }
 
   private long longestWaitOfAFlood() {

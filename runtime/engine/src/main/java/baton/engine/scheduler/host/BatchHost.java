@@ -70,9 +70,11 @@ public final class BatchHost {
           parts.fetcher.refused(refused);
         }
         case ActorMessage.Delayed delayed -> parts.fetcher.delayed(delayed);
-        case ActorMessage.Recall recall ->
-            parts.residents.recall(
-                recall.type(), recall.key(), recall.age(), parts.ready.readyCount());
+        case ActorMessage.Recall recall -> {
+          parts.disputes.noteRecall(parts.residents.find(recall.type(), recall.key()));
+          parts.residents.recall(
+              recall.type(), recall.key(), recall.age(), parts.ready.readyCount());
+        }
         case ActorMessage.Placed placed -> sealer.place(placed);
         case ActorMessage.Withdraw(long age) -> requests.withdraw(age);
         case ActorMessage.Cut(int next) -> sealer.addCut(next);
@@ -100,6 +102,7 @@ public final class BatchHost {
    */
   public Output advance(long nowNanos) {
     parts.nowNanos = nowNanos;
+    parts.disputes.advance(nowNanos);
     runner.runNext(timeMillis);
     long wakeAtNanos = parts.run.awaitsPosition() ? ActorContext.NEVER : workBetweenRuns();
     wakeAtNanos = Math.min(wakeAtNanos, parts.run.contention().advance(nowNanos));

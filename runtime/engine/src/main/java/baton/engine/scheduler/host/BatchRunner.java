@@ -281,7 +281,9 @@ final class BatchRunner {
       HostRun.Verdict verdict = run.run(parcel, batch, batch.nextPosition());
       long addedBytes = run.takeAddedBytes();
       if (verdict == HostRun.Verdict.MISSING && mayWait && cohorts.fetch(run, parts.nowNanos)) {
-        batch.patienceEndNanos = cohorts.renew(batch.patienceEndNanos, parts.nowNanos);
+        if (!parts.disputes.isLosing()) {
+          batch.patienceEndNanos = cohorts.renew(batch.patienceEndNanos, parts.nowNanos);
+        }
         pause(batch, SchedulerCounter.COHORT_FETCHES);
         return;
       } else if (verdict == HostRun.Verdict.MISSING && !mayWait && batch.usedCount > 0) {
@@ -293,10 +295,9 @@ final class BatchRunner {
       batch.addedBytes += addedBytes;
     }
     paused = null;
-    boolean isDisputed = cohorts.isDisputed();
     cohorts.close(parts.nowNanos);
     close(batch);
-    if (isDisputed && cohorts.isCrowded()) {
+    if (parts.disputes.isLosing() && cohorts.isCrowded()) {
       cohorts.disband().forEach(requests::forwardToHighestHost);
     }
   }

@@ -21,9 +21,10 @@ import java.util.Set;
  * take round trips of their own. So they form a <em>cohort</em>: a batch with fixed members, which
  * keeps its positions while it fetches for all of them at once.
  *
- * <p>No later batch runs on the host meanwhile, so the keys hold still. In return a cohort takes one
- * lease, or a few if it has a crowd and round trips are slow, and the other batches then get their turn. Its members run and are
- * judged like any others, so it cannot change a result. See journal page 340.
+ * <p>No later batch runs on the host meanwhile, so the keys hold still. In return a cohort takes
+ * one lease, or a few if it has a crowd and round trips are slow, and the other batches then get
+ * their turn. Its members run and are judged like any others, so it cannot change a result. See
+ * journal page 340.
  */
 final class Cohorts {
   private static final int DEPTH_GROWTH = 4;
@@ -41,7 +42,6 @@ final class Cohorts {
 
   private final SchedulerTuning tuning;
   private final long leaseNanos;
-  private final boolean isOnHighestHost;
   private final Residents residents;
   private final Fetcher fetcher;
   private final SerialFetches serialFetches;
@@ -85,17 +85,14 @@ final class Cohorts {
   private long closedNanos = Long.MIN_VALUE;
   private long tookNanos;
   private long finishedCount;
-  private long disputeCountAtClose;
 
   Cohorts(
       SchedulerTuning tuning,
-      boolean isOnHighestHost,
       Residents residents,
       Fetcher fetcher,
       SerialFetches serialFetches,
       DryRun dryRun) {
     this.tuning = tuning;
-    this.isOnHighestHost = isOnHighestHost;
     this.residents = residents;
     this.fetcher = fetcher;
     this.serialFetches = serialFetches;
@@ -159,7 +156,7 @@ final class Cohorts {
    * link, and loses them all if it closes before the last, however slow the round trips are.
    */
   long renew(long endNanos, long nowNanos) {
-    return isCrowded() && !isDisputed() && renewalCount++ < MAX_RENEWALS
+    return isCrowded() && renewalCount++ < MAX_RENEWALS
         ? Math.min(nowNanos + leaseNanos, beganNanos + MAX_LEASES * leaseNanos)
         : endNanos;
   }
@@ -277,19 +274,8 @@ final class Cohorts {
     isOpen = false;
     closedNanos = nowNanos;
     tookNanos = nowNanos - beganNanos;
-    disputeCountAtClose = residents.disputeCount();
     hasMetDelay = false;
     finishedCount = 0;
-  }
-
-  /**
-   * Whether a crowd had better go to the highest host: since the last cohort closed, other hosts
-   * have wanted more of the cohorts' objects than requests have finished here. A member that meets
-   * another host's object is struck, which changes the keys of all behind it. What was fetched for
-   * them then lies in that host's way, so neither recovers. See journal page 710.
-   */
-  boolean isDisputed() {
-    return !isOnHighestHost && residents.disputeCount() - disputeCountAtClose > finishedCount;
   }
 
   /** Whether a crowd has asked for an object that another holder had. */

@@ -115,6 +115,8 @@ final class Dispatcher {
           && demand.yieldsTo(outbox.self(), weight, betterHost, parcel.betterWeight)) {
         counters.increment(SchedulerCounter.REDIRECTED_REQUESTS);
         requests.forward(parcel, betterHost);
+      } else if (parts.disputes.sendsAway(parcel, parts.nowNanos)) {
+        requests.forwardToHighestHost(parcel);
       } else if (waitsInTheQueue(parcel, demand)) {
         fetcher.askForAll(parcel, demand, weight);
         ready.addArrival(parcel);
@@ -181,7 +183,8 @@ final class Dispatcher {
     } else if (weight == 0 && parcel.join.moves() == 0) {
       return Demand.FOLLOW;
     }
-    return 2 * parcel.join.moves() < tuning.maxMoves() ? Demand.WEIGH : Demand.PULL;
+    boolean mayPullDown = 2 * parcel.join.moves() < tuning.maxMoves() && !parts.disputes.isLosing();
+    return mayPullDown ? Demand.WEIGH : Demand.PULL;
   }
 
   private void requeue(Parcel parcel) {

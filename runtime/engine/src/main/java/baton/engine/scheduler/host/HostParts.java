@@ -35,6 +35,7 @@ final class HostParts {
   final SerialFetches serialFetches;
   final RemoteReads remoteReads;
   final Cohorts cohorts;
+  final Disputes disputes;
 
   /** The host's time, which stands still during a turn. */
   long nowNanos;
@@ -57,12 +58,13 @@ final class HostParts {
     run = new HostRun(context, isSlow, executor, residents, policy, unsaved, counters);
     lookAhead = new LookAhead(context, executor, residents, fetcher, counters);
     convoys = new Convoys(tuning, lookAhead::explore, counters);
+    disputes = new Disputes(context, self);
     ranks = new Ranks(context, self);
     chases = new Chases(context, self, marker, executor, residents, policy, counters);
     remoteReads = new RemoteReads(context, executor, work, residents, outbox, counters);
     serialFetches = new SerialFetches(context, outbox, counters);
     DryRun dryRun =
         new DryRun(context, self, marker, executor, residents, run.placeholders(), counters);
-    cohorts = new Cohorts(tuning, self >= context.topology().highestHostInUse(), residents, fetcher, serialFetches, dryRun);
+    cohorts = new Cohorts(tuning, residents, fetcher, serialFetches, dryRun);
   }
 }

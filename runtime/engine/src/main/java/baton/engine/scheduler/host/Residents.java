@@ -35,7 +35,6 @@ final class Residents {
 
   private long bytes;
   private long useClock;
-  private long disputeCount;
 
   /** {@code woken} is told of each waiting request that must be looked at again. */
   Residents(
@@ -211,16 +210,10 @@ final class Residents {
         boolean isCountedOn = slot.residence.isBusy || slot.residence.expectedSweeps > 0;
         slot.residence.recallAfterTurns = isCountedOn ? queuedCount : 0;
         recalled.add(slot);
-        disputeCount += slot.residence.isForCohort && !slot.isKnownAbsent() ? 1 : 0;
       }
       slot.residence.recallAge = Math.min(slot.residence.recallAge, age);
       counters.incrementIf(slot.residence.isPinnedAgainstRecall(), SchedulerCounter.PINNED_RECALLS);
     }
-  }
-
-  /** How many existing objects of its cohorts other hosts have wanted so far. */
-  long disputeCount() {
-    return disputeCount;
   }
 
   /** {@code turnCount} is how many queued requests have had their turns. */

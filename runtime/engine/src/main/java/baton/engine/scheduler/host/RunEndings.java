@@ -62,6 +62,7 @@ final class RunEndings {
     parcel.hostWait = run.contention().waitOf(parcel, isSlow, parts.nowNanos);
     batch.finished.add(parcel);
     cohorts.noteFinished();
+    parts.disputes.noteFinished();
     replies.add(batch, parcel.reply);
     policy.keepAskedLuggage(parcel, batch);
     requests.leave(parcel);

@@ -16,9 +16,7 @@
  * <p>If a request's keys have changed again by its next try, as those made from the time do, it
  * joins a <em>cohort</em> ({@code Cohorts}). That batch keeps its positions while it finds the keys
  * of all its members ({@code DryRun}), and fetches them together. The host's other batches wait
- * meanwhile, and then get their turn. Cohorts of two hosts that want the same cold objects
- * spoil each other, so a host that loses more objects than it finishes requests hands its crowd to
- * the highest host.
+ * meanwhile, and then get their turn.
  *
  * <p>After many strikes a request is <em>overdue</em>, though only after a cohort if another
  * already is. It bars younger requests from its objects, and keeps its position while it fetches.
@@ -37,6 +35,8 @@
  * <p>A request goes to its first busy object, and less used ones come to it there ({@code Demand}).
  * An object moves to a host of lower address only a few times a second. So groups that seldom meet
  * stay apart, and those that often do end on the highest of their hosts. A crowded host hands its
- * lesser groups to others. From 12 workers on, the leader's host is given none.
+ * lesser groups to others. A host that loses more cold objects than it finishes requests sends
+ * those that are held up to the highest ({@code Disputes}). From 12 workers on, the leader's host
+ * is given none.
  */
 package baton.engine.scheduler.host;
