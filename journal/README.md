@@ -51,7 +51,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [691. Origins share one queue](691-origins-share-one-queue.md)
 - [692. A slow leader hands the lead on](692-a-slow-leader.md)
 - [700. What a review cannot see in code](700-what-a-review-cannot-see-in-code.md)
-- [710. Cohorts that dispute their objects go to one host](710-disputed-cohorts.md)
+- [710. Requests that dispute their objects go to one host](710-disputed-cohorts.md)
 
 ## Decisions of 0.4.0
 

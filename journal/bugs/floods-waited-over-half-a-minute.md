@@ -1,6 +1,6 @@
 # A flood on slow workers waited for over half a minute
 
-**This fix is not in the product.** It was tried twice. With the second form, `baton simulate faults --races --eager --seed 710596` [left nine questions unanswered](../398-disputes-between-hosts.md#the-seed-that-stopped-the-second-attempt). `SlowLoansTest.knownIssueAFloodOfChainsThatCrossHotObjectsWaitsLong` shows the open bug.
+**The fix below is not in the product.** It was tried twice. With the second form, `baton simulate faults --races --eager --seed 710596` [left nine questions unanswered](../398-disputes-between-hosts.md#the-seed-that-stopped-the-second-attempt). [Another rule](../710-disputed-cohorts.md), which needs no floor under the window, has since ended the disputes, and `SlowLoansTest.aFloodOfChainsThatCrossHotObjectsEndsInTime` holds.
 
 **Found by** the recording check, in the plans `cold` and `default`, as a break of P13.
 

@@ -30,4 +30,6 @@ Waiting for all of a fetch's recalls together gained nothing. Handing back from 
 
 **Cost.** The end of a long batch may get its 503 after 8 s, where it might have run within 30. A host's other requests wait for its cohort's recalls, as the flood shows. Where requests queue even in the narrowest window, up to about twice as many are under way.
 
-**Still open.** Turning spools off redrew the new test's timings, and one of its three seeds then left 529 posts unanswered for two minutes. So the collapse is rarer, and not gone. The test keeps the setting that it was written with, and `knownIssueSuchChainsCanStillCollapse` has the timings that fail. Nobody else has read that change.
+**The second fix.** Turning spools off redrew the new test's timings, and one of its three seeds then left 529 posts unanswered for two minutes. So the collapse had only become rarer.
+Hosts disputed the same cold objects, and where round trips were slow, a cohort's lease ended before its chains did. [Page 710](../710-disputed-cohorts.md) has the rules, the figures and the cost.
+The test pins no setting now, and allows each seed 30 s, where it allowed a mean of 60. Two more tests have 32 hot objects on eight workers, and round trips of 150 ms.

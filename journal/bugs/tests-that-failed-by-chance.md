@@ -24,4 +24,4 @@ An independent reading found five of these replacements looser than they need be
 `SyncTest` asked for a refund before the sale's run had woken, which a crowded host showed. It now waits for that run's end.
 
 `SettledCutTest.anOwnerServesNoLaneBeforeItHasHeardWhereTheReplayStarts` needs enough calls after the cut for the replay to use lanes. It killed a worker while a fifth of its calls were unsent, and the redrawn seed left 14 in the tail, so no lane was dealt. It now sends all before the death, and asserts the same.
-That is a change of its workload, which nobody else has read. It still rests on its seed's bursts: of eight seeds, one has too short a tail on 0.4.0, and two have now.
+That was a change of its workload. It and the clock of `RollingUpgradeTest` have since been [replaced and undone](../results/second-readings-0.4.1.md).

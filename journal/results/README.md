@@ -40,4 +40,5 @@ hardware and the command. Runs that failed or were overtaken are kept, since the
 | [status](status) | what `baton status` printed while nodes were killed under load | [the journal](../../journal/90-a-newcomer.md) |
 | [frozen-names](frozen-names) | the CPU of a checkout before and after the packages of `steps` were layered | [the journal](../../journal/78-frozen-names.md) |
 | [first-fixes-0.4.1.md](first-fixes-0.4.1.md) | the first fixes for 0.4.1, their independent tests, their formats, and [their cost](cost-of-first-fixes-0.4.1.md) | [the changelog](../../CHANGELOG.md) |
+| [second-readings-0.4.1.md](second-readings-0.4.1.md) | a reading of nine tests that the first fixes had changed or left weak | [the first fixes](first-fixes-0.4.1.md) |
 | [test-of-the-shop.md](test-of-the-shop.md) | a bike hire that was built from the manual, and its test under faults | [the journal](../../journal/541-real-providers.md) |
