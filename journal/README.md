@@ -45,6 +45,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [580. Only the winner of a claim reads the tail](580-outlines.md)
 - [581. In a grid, a change must pay](581-a-change-must-pay.md)
 - [640. A send waits for no backlog](640-a-send-waits-for-no-backlog.md)
+- [670. The wait outside the engine, and the pauses](670-the-wait-outside-the-engine.md)
 - [590. One digest, and a way past a replay that differs](590-one-digest-and-a-way-on.md)
 - [620. Values from before a migration](620-old-values.md)
 - [690. A failover in a large cluster](690-a-failover-in-a-large-cluster.md)
