@@ -6,7 +6,7 @@ bin/baton fleet --workers 1000 --rate 100000 --runs 3 --kill=WORKER,HOT --cpu --
 ```
 
 On 128 machines a death cost up to 3 s, and among 1,000 workers 13 s. The aims are 1.5 and 3 s.
-With `--cpu`, each simulated event takes the processor time that it took here. That shows a replay's work, but neither a cold JVM nor a noisy machine. **None of these changes has been timed on real machines.**
+With `--cpu`, each simulated event takes the processor time that it took here. That shows a replay's work, but neither a cold JVM nor a noisy machine. **None of these changes has been timed on separate machines.**
 
 ## Where the time went
 
@@ -55,8 +55,8 @@ After the gap, the longest wait is hardly longer than a calm second's. So the sl
 
 ## What stands in the way
 
-- **A process's first failover is cold.** Four workers on four crowded cores had a first gap of 2.15 s, and later ones of 0.37 and 0.22. An engine thread was seen linking lambdas in an event of 412 ms.
-  After `baton aot`, whose training has a failover, the first took 1.0 s. Each is one run. A worker that has had a quiet minute has [rehearsed](465-the-dress-rehearsal.md) one.
+- **A process's first failover is cold.** Four workers on four crowded cores had first gaps of 2.15 and 0.80 s in two runs, and later ones of 0.16 to 0.43. An engine thread was seen linking lambdas in an event of 412 ms.
+  After `baton aot`, whose training has a failover, one first gap was 1.0 s, so those cores are too noisy to show its gain. A worker that has had a quiet minute has [rehearsed](465-the-dress-rehearsal.md) one.
 - **One snapshot is under way at a time,** so the noisiest machine decides how much is replayed. Cuts that go only to the standbys' memory would end that, but an overlay, a barrier and a delta all assume one cut for a snapshot.
 - **A dead leader still voids the hot host's last batches,** and with them all its kept work.
 - **Every worker sends every other three messages in a replay.** Among 1,000, those of the claims and plans took about 110 ms.
