@@ -29,6 +29,7 @@ A dead leader or hot host has the hot event's calls replayed in order, at about 
 | A roster is encoded once, and not for each child | The leader of 1,000 has 62 | Their restore fell from 247 and 199 ms to 84 and 78 |
 | A lane sends an owner its results at 512 KB over the number of owners | No piece reached 64 KB, so all left after the last call | That tail was 35 and 60 ms at 128. The gain was not timed alone |
 | Lanes go to the workers whose hosts ran most | They went to the last workers, which may never have run the application | Not timed, since all simulated workers share one JVM |
+| A dead host's objects go to a worker that was a host before | They went to the one that took its number, which has run nothing while only the leader's row hosts | Not timed, likewise |
 | The leader waits up to 400 ms for a surviving host, and not 150 | In the third row, the hot host's last batch needed about 330, so its whole lane presumably ran again | Not timed |
 | [A slower origin keeps its share](691-origins-share-one-queue.md) | Its calls waited longest in a backlog | 2,451 to 1,937 ms, in a model |
 
@@ -36,13 +37,13 @@ A dead leader or hot host has the hot event's calls replayed in order, at about 
 
 These are the longest waits in ms, in simulated time. Each is one kill. With no fault it is about 300.
 
-| 128 workers | before | with all of them |
+| 128 workers, all of them hosts | before | after |
 | --- | --- | --- |
 | an ordinary worker | 615; 777 | 742 |
 | the leader | 1,207; 2,031; 1,607 | 918; 1,002 |
 | the hot host | 1,162; 975 | 800 |
 
-Among 1,000 they were 2,051 for an ordinary worker and 1,587 for the hot host. That build lacked the second and the last two changes, and had the room of the next table.
+Among 1,000 they were 2,051 for an ordinary worker and 1,587 for the hot host. That build lacked the second and the last three changes, and had the room of the next table.
 
 ## What gained nothing
 

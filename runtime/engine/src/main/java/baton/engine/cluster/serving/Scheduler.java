@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * One member's part in giving requests their positions, running them and committing them. It takes
@@ -85,15 +86,31 @@ public final class Scheduler {
       this.members = members;
     }
 
-    /** The objects of a member that has gone stay together, at some other. */
-    private void passTo(Shard shard, Roster roster, long nowNanos) {
+    private void passTo(Shard shard, Roster roster, List<Integer> near, long nowNanos) {
       if (inheritance != null) {
         int[] present = members.stream().mapToInt(roster.members()::indexOf).toArray();
-        shard.inherit(
-            inheritance,
-            worker -> present[worker] == Roster.NOBODY ? worker % roster.size() : present[worker],
-            nowNanos);
+        shard.inherit(inheritance, successors(present, near), nowNanos);
       }
+    }
+
+    /**
+     * The objects of a member that has gone, or is no longer near, stay together at some other.
+     * That is one which was near before, since the JVM of any other has not compiled a host's code.
+     *
+     * @param present the present number of each earlier member
+     */
+    static IntUnaryOperator successors(int[] present, List<Integer> near) {
+      List<Integer> stillNear =
+          near.stream()
+              .filter(worker -> worker < present.length && near.contains(present[worker]))
+              .map(worker -> present[worker])
+              .toList();
+      List<Integer> heirs = stillNear.isEmpty() ? near : stillNear;
+      return worker ->
+          present[worker] == Roster.NOBODY
+                  || (near.contains(worker) && !near.contains(present[worker]))
+              ? heirs.get(worker % heirs.size())
+              : present[worker];
     }
   }
 
@@ -535,7 +552,11 @@ public final class Scheduler {
             this::cut,
             this::fail,
             this::runUnlessEnded);
-    inherited.passTo(actors.shard(), context.channel().roster(), context.clock().monotonicNanos());
+    inherited.passTo(
+        actors.shard(),
+        context.channel().roster(),
+        packets.nearWorkers(),
+        context.clock().monotonicNanos());
     inherited = Legacy.NONE;
     context.ready().accept(new Ready.Serving(serve.first().firstPosition(), pending));
     receiveEarly();
