@@ -50,6 +50,7 @@ With little inlining the compilers took 0.14, and the request threads 0.49 for t
 | HTTP's part of that | 6.5 (6.1 to 6.8) | **7.5** (7.5 to 7.6) |
 
 So the peak did not move, and its extra parts cost 1 µs a sale. The gains in the p99s are smaller than the old range is wide. On a warm and quiet host the workers' pauses hardly changed, since those changes aim at openings, backlogs and crowded cores.
+On six cores, three turns of each gave a hot p99 of 38 to 42 ms with the changes and 49 to 77 without, and 126 to 134 µs a sale against 140 to 141.
 Before a stub worker, the driver offered 700,000 a second on seven threads, from six cores that it shared with the stub.
 
 ## What failed
