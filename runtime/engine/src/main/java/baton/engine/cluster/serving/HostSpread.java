@@ -11,9 +11,9 @@ import java.util.stream.IntStream;
  * for as long as they have room for it. The gain is in journal page 652.
  *
  * <p>Work that is spread thinly takes up to three times as long, so its load only suggests that it
- * would fit the near hosts again. They are tried once it has clearly fallen, and so a steady load
- * never goes to and fro. The objects take seconds to move, so a try is judged by the near hosts'
- * own load.
+ * would fit the near hosts again, and they must be tried. The objects take seconds to move, so a
+ * try is judged by the near hosts' own load. After one that soon failed, the next waits until the
+ * load has clearly fallen, and so a steady load never goes to and fro.
  */
 final class HostSpread {
   /** A member reports the load of its hosts this often, if that has changed. */
@@ -23,19 +23,25 @@ final class HostSpread {
   static final int FULL_LOAD = 1_000;
 
   // In hundredths of what the near hosts can take.
-  private static final int MAX_NEAR_PERCENT = 65;
+  private static final int MAX_NEAR_PERCENT = 75;
   private static final int SURELY_NEAR_PERCENT = 40;
-  private static final int PERHAPS_NEAR_PERCENT = 3 * MAX_NEAR_PERCENT;
+  private static final int PERHAPS_NEAR_PERCENT = 200;
 
   /** Every change moves the busy objects, so it takes this many periods in a row. */
-  private static final int PERIODS_TO_SPREAD = 2;
+  private static final int PERIODS_TO_SPREAD = 4;
 
   private static final int PERIODS_TO_RETURN = 12;
+
+  /** A try that ends within this many periods has failed. */
+  private static final int PERIODS_IN_A_TRY = 40;
 
   private final int[] loads;
   private final List<Integer> nearWorkers;
   private boolean isNear = true;
   private int periodsAgainst;
+
+  /** How long the work was near, when it last was. */
+  private long nearPeriods;
 
   // The most in one period since the work was spread.
   private long peakPercent;
@@ -61,16 +67,19 @@ final class HostSpread {
     peakPercent = isNear ? percent : Math.max(peakPercent, percent);
     peakRequestCount = isNear ? requestCount : Math.max(peakRequestCount, requestCount);
     boolean hasFallen = 2 * percent <= peakPercent || 3 * requestCount <= 2 * peakRequestCount;
+    nearPeriods += isNear ? 1 : 0;
+    boolean isWorthATry = hasFallen || nearPeriods > PERIODS_IN_A_TRY;
     boolean fitsNear =
         isNear
             ? nearPercent <= MAX_NEAR_PERCENT && percent <= PERHAPS_NEAR_PERCENT
-            : percent <= (hasFallen ? PERHAPS_NEAR_PERCENT : SURELY_NEAR_PERCENT);
+            : percent <= (isWorthATry ? PERHAPS_NEAR_PERCENT : SURELY_NEAR_PERCENT);
     periodsAgainst = fitsNear == isNear ? 0 : periodsAgainst + 1;
     if (periodsAgainst < (isNear ? PERIODS_TO_SPREAD : PERIODS_TO_RETURN)) {
       return false;
     }
     isNear = fitsNear;
     periodsAgainst = 0;
+    nearPeriods = isNear ? 0 : nearPeriods;
     return true;
   }
 

@@ -21,10 +21,19 @@ class HostSpreadTest {
 
   @Test
   void aSteadyLoadThatDidNotFitStaysSpread() {
-    assertThat(changesIn(2, 7, 1_000)).isOne();
+    assertThat(changesIn(4, 8, 1_000)).isOne();
 
     assertThat(changesIn(1_000, 6, 1_000)).isZero();
     assertThat(spread.isNear()).isFalse();
+  }
+
+  @Test
+  void workThatHasLongFittedReturnsAfterABusySecond() {
+    changesIn(100, 5, 1_000);
+    assertThat(changesIn(4, 8, 1_000)).isOne();
+
+    assertThat(changesIn(12, 10, 1_000)).isOne();
+    assertThat(spread.isNear()).isTrue();
   }
 
   @Test
@@ -61,7 +70,7 @@ class HostSpreadTest {
   void workThatAFailoverFindsOnAllHostsStaysThereIfItCannotFit() {
     loadFirst(WORKERS, 30);
 
-    assertThat(IntStream.range(0, 2).filter(_ -> spread.endPeriod(1_000)).count()).isOne();
+    assertThat(IntStream.range(0, 4).filter(_ -> spread.endPeriod(1_000)).count()).isOne();
   }
 
   private int changesIn(int periodCount, int fullHostCount, long requestCount) {
