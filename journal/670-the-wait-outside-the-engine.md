@@ -80,5 +80,5 @@ That fits the older rule by which a worker that is slower than the others refuse
 **The p99 of 40 ms is missed.** Of the median's 30 ms, the commit took 15 on that host, the result 11, and the rest 3. A worker still pauses for 7 to 11 ms about every 4 s.
 **So is the peak of 450,000.** The hot event's thread ran for 86 to 93% of the time there, while the workers and the log used 23 of the 32 cores. So cheaper sales elsewhere would not raise it.
 
-The stores were [left alone again](511-storage-left-alone.md). Their 11 to 14 µs are applying a delta twice (6.6), packing it (2.6), and the synced note before each reply (0.6 to 2.3). No method has over 1.4, and the largest are Zstandard, the sync and misses that are overlapped already.
+The stores were [left alone again](511-storage-was-left-alone.md). Their 11 to 14 µs are applying a delta twice (6.6), packing it (2.6), and the synced note before each reply (0.6 to 2.3). No method has over 1.4, and the largest are Zstandard, the sync and misses that are overlapped already.
 HTTP's 7 µs are 1.3 of parsing, and mostly wake-ups and writes. A request allocates 14 to 17 kB, and no place more than 0.7.
