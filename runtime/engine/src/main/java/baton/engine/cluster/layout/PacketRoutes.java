@@ -51,6 +51,11 @@ public final class PacketRoutes {
     return IntStream.range(BroadcastTree.LEADER + 1, grid.groupSize()).boxed().toList();
   }
 
+  /** How many workers pass on the others' packets for any one. Zero if all routes are direct. */
+  public int fanIn() {
+    return grid.isFlat() ? 0 : grid.groupSize();
+  }
+
   /** The neighbours to which a worker hands a packet for all others. */
   public int[] firstBranches(int from) {
     return branches(from, othersThan(from));

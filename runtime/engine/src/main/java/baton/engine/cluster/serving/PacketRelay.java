@@ -21,7 +21,8 @@ import java.util.function.ObjIntConsumer;
  *
  * <p>The links share one budget of time, from which each bundle takes its price. The link that has
  * been silent the longest sends first. So busy links take turns, and a packet on a quiet one leaves
- * at once. A link with an urgent packet has its turn sooner.
+ * at once. A link with an urgent packet has its turn sooner. No link takes more than a share of the
+ * budget, or a worker for which many others have much would get all that they can spare.
  *
  * <p>A packet for all workers crosses each link once, and barriers that meet on a link are added
  * up. The gains are in journal pages 258, 259 and 651.
@@ -73,6 +74,10 @@ final class PacketRelay {
       return isUrgent ? URGENT_FACTOR * silentNanos : silentNanos;
     }
 
+    long mayGoAtNanos(long priceNanos) {
+      return sentAtNanos + pricesInAGap * priceNanos / (isUrgent ? URGENT_FACTOR : 1);
+    }
+
     void add(int from, int to, Message.Packet packet) {
       packet
           .payload()
@@ -119,6 +124,7 @@ final class PacketRelay {
   private final int workerCount;
   private final PacketRoutes routes;
   private final int[] firstBranches;
+  private final int pricesInAGap;
   private final IntPredicate isUrgentKind;
   private final ObjIntConsumer<ByteSlice> sender;
   private final Link[] linksByNeighbour;
@@ -144,6 +150,7 @@ final class PacketRelay {
     this.sender = sender;
     linksByNeighbour = new Link[workerCount];
     firstBranches = routes.firstBranches(self);
+    pricesInAGap = routes.fanIn();
   }
 
   /** It must be for another worker, and waits for a flush, as do those of the next two methods. */
@@ -187,17 +194,21 @@ final class PacketRelay {
 
   /** Like {@link #flush}, but it stops at the first link that is not urgent. */
   void flushUrgent(long nowNanos, long priceNanos) {
-    while (nextLink(nowNanos) instanceof Link link && link.isUrgent) {
+    while (nextLink(nowNanos, priceNanos) instanceof Link link && link.isUrgent) {
       pay(link, nowNanos, priceNanos);
     }
   }
 
   /** Sends as many bundles as the budget allows, and returns when it could send one more. */
   long flush(long nowNanos, long priceNanos) {
-    while (nextLink(nowNanos) instanceof Link link) {
+    while (nextLink(nowNanos, priceNanos) instanceof Link link) {
       pay(link, nowNanos, priceNanos);
     }
-    return waitingCount() == 0 ? ActorContext.NEVER : paidUntilNanos;
+    long dueNanos = ActorContext.NEVER;
+    for (Link link : linksInUse) {
+      dueNanos = link.isEmpty() ? dueNanos : Math.min(dueNanos, link.mayGoAtNanos(priceNanos));
+    }
+    return Math.max(dueNanos, paidUntilNanos);
   }
 
   /** Sends at once what waits on the way to that worker. */
@@ -221,12 +232,14 @@ final class PacketRelay {
     return sentCount;
   }
 
-  /** Null if the budget is spent, or nothing waits. */
-  private Link nextLink(long nowNanos) {
+  /** Null if the budget is spent, or nothing may go yet. */
+  private Link nextLink(long nowNanos, long priceNanos) {
     Link next = null;
     for (int i = 0; paidUntilNanos <= nowNanos && i < linksInUse.size(); i++) {
       Link link = linksInUse.get(i);
-      if (!link.isEmpty() && (next == null || link.claimAt(nowNanos) > next.claimAt(nowNanos))) {
+      if (!link.isEmpty()
+          && link.mayGoAtNanos(priceNanos) <= nowNanos
+          && (next == null || link.claimAt(nowNanos) > next.claimAt(nowNanos))) {
         next = link;
       }
     }

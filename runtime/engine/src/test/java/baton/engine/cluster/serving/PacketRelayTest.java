@@ -160,6 +160,20 @@ class PacketRelayTest {
     }
   }
 
+  @Test
+  void oneBusyLinkOfAGridTakesOnlyItsShareOfTheBudget() {
+    form(100, NO_HUBS);
+    PacketRelay relay = nodes.getFirst().relay;
+    long dueNanos = 0;
+    for (long nowNanos = 0; nowNanos < 1_000 * PRICE_NANOS; nowNanos += PRICE_NANOS) {
+      relay.send(1, PLAIN);
+      dueNanos = relay.flush(nowNanos, PRICE_NANOS);
+    }
+
+    assertThat(bundlesAt(1)).isEqualTo(100);
+    assertThat(dueNanos).isEqualTo(1_000 * PRICE_NANOS);
+  }
+
   private int bundlesAt(int worker) {
     return nodes.get(worker).bundlesByNeighbour.get(0).size();
   }

@@ -31,6 +31,7 @@ final class BatchAnswer implements CallsAnswer {
   private final HttpExchange exchange;
   private final CallEntry[] entries;
   private final PartPace pace;
+  private volatile long nextPartNanos = System.nanoTime();
   private final BitSet sentEntries = new BitSet();
 
   // Null if the request has no call to run.
@@ -59,7 +60,9 @@ final class BatchAnswer implements CallsAnswer {
 
   /** The last reply waits for no turn, since it goes with the response. */
   private void sendPartSoon() {
-    exchange.continueAfter(pace.takeTurn(System.nanoTime()), this::sendPart);
+    long nowNanos = System.nanoTime();
+    exchange.continueAfter(
+        Math.max(pace.takeTurn(nowNanos), nextPartNanos - nowNanos), this::sendPart);
   }
 
   private void sendPart() {
@@ -88,6 +91,10 @@ final class BatchAnswer implements CallsAnswer {
     } else if (bytes >= MAX_PART_BYTES) {
       sendPartSoon();
     } else {
+      if (!ready.isEmpty()) {
+        long nowNanos = System.nanoTime();
+        nextPartNanos = nowNanos + PartPace.gapNanosAt(nowNanos - exchange.arrivedNanos());
+      }
       calls.onNextPart(unansweredCount, this::sendPartSoon);
     }
   }

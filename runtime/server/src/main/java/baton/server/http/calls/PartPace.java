@@ -5,7 +5,9 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * A token bucket for the parts that one worker sends ahead of its responses. A write costs as much
  * as dozens of calls, so a worker with many posts open lets each gather replies until its turn. One
- * with few sends them at once, however long they took. See journal page 670.
+ * with few sends them at once. But a post that has long been open is a sign of overload, in which
+ * its replies trickle in and its client has many more open, so its parts are further apart. See
+ * journal pages 670 and 653.
  */
 final class PartPace {
   static final long NANOS_A_PART = 500_000;
@@ -14,6 +16,8 @@ final class PartPace {
   static final int BURST_PARTS = 16;
 
   static final long MAX_PAUSE_NANOS = 100_000_000;
+
+  private static final long PROMPT_NANOS = 60_000_000;
 
   private final AtomicLong lastTurnNanos;
 
@@ -25,6 +29,11 @@ final class PartPace {
   long takeTurn(long nowNanos) {
     long turnNanos = lastTurnNanos.accumulateAndGet(nowNanos, PartPace::turnAfter);
     return Math.max(0, turnNanos - nowNanos);
+  }
+
+  /** The least time from a part that left at that age of its post to the next. */
+  static long gapNanosAt(long ageNanos) {
+    return Math.clamp((ageNanos - PROMPT_NANOS) / 2, 0, MAX_PAUSE_NANOS);
   }
 
   private static long turnAfter(long lastNanos, long nowNanos) {

@@ -27,4 +27,11 @@ class PartPaceTest {
   private long[] pauses(int count, long nowNanos) {
     return LongStream.range(0, count).map(_ -> pace.takeTurn(nowNanos)).toArray();
   }
+
+  @Test
+  void onlyThePartsOfAnOldPostAreKeptApart() {
+    assertThat(PartPace.gapNanosAt(50_000_000)).isZero();
+    assertThat(PartPace.gapNanosAt(160_000_000)).isEqualTo(50_000_000);
+    assertThat(PartPace.gapNanosAt(10_000_000_000L)).isEqualTo(PartPace.MAX_PAUSE_NANOS);
+  }
 }
