@@ -8,7 +8,8 @@ import java.util.stream.IntStream;
  * A heuristic of the leader's: whether requests run only on the hosts near it, or on all. A batch
  * goes to the leader and back for its positions, and there again for its commit. Near hosts save
  * half of those hops, and a few hosts fill their batches sooner than many. So they get all the work
- * for as long as they have room for it. The gain is in journal page 652.
+ * for as long as they have room for it, and no host has a backlog: one slow machine among so few
+ * would hold up a large share of all requests. The gain is in journal page 652.
  *
  * <p>Work that is spread thinly takes up to three times as long, so its load only suggests that it
  * would fit the near hosts again, and they must be tried. The objects take seconds to move, so a
@@ -38,6 +39,7 @@ final class HostSpread {
   private final int[] loads;
   private final List<Integer> nearWorkers;
   private boolean isNear = true;
+  private boolean hasBacklog;
   private int periodsAgainst;
 
   /** How long the work was near, when it last was. */
@@ -54,6 +56,10 @@ final class HostSpread {
 
   void heard(int worker, int load) {
     loads[worker] = load;
+  }
+
+  void heardOfBacklog() {
+    hasBacklog = true;
   }
 
   boolean isNear() {
@@ -73,6 +79,8 @@ final class HostSpread {
         isNear
             ? nearPercent <= MAX_NEAR_PERCENT && percent <= PERHAPS_NEAR_PERCENT
             : percent <= (isWorthATry ? PERHAPS_NEAR_PERCENT : SURELY_NEAR_PERCENT);
+    fitsNear &= !hasBacklog;
+    hasBacklog = false;
     periodsAgainst = fitsNear == isNear ? 0 : periodsAgainst + 1;
     if (periodsAgainst < (isNear ? PERIODS_TO_SPREAD : PERIODS_TO_RETURN)) {
       return false;

@@ -447,6 +447,10 @@ public final class Ordering {
     spread.heard(worker, load);
   }
 
+  void heardOfBacklog() {
+    spread.heardOfBacklog();
+  }
+
   private void judgeSpread() {
     if (spread.endPeriod(placedCount - countAtSpreadPeriod)) {
       context.telemetry().count("host_spread_changes", 1);

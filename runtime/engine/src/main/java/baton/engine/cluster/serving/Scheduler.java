@@ -511,10 +511,17 @@ public final class Scheduler {
       case SchedulerControl.CutReplay() -> cut(overlay.cut());
       case SchedulerControl.Closed closed -> ordering.closed(from, closed);
       case SchedulerControl.Spooling _ -> {}
-      case SchedulerControl.Backlog() -> prices.heardOfBacklog(context.clock().monotonicNanos());
+      case SchedulerControl.Backlog() -> heardOfBacklog();
       case SchedulerControl.HostsLoaded(int load) -> ordering.hostsLoaded(from, load);
       case SchedulerControl.CutWanted(long number) -> ordering.cutWanted(number);
       case SchedulerControl.FullOfChanges(boolean isFull) -> ordering.fullOfChanges(from, isFull);
+    }
+  }
+
+  private void heardOfBacklog() {
+    prices.heardOfBacklog(context.clock().monotonicNanos());
+    if (ordering != null) {
+      ordering.heardOfBacklog();
     }
   }
 

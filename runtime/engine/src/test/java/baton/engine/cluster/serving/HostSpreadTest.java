@@ -37,6 +37,17 @@ class HostSpreadTest {
   }
 
   @Test
+  void workIsSpreadForAsLongAsOneHostHasABacklog() {
+    for (int period = 0; period < 100; period++) {
+      spread.heardOfBacklog();
+      changesIn(1, 2, 1_000);
+      assertThat(spread.isNear()).isEqualTo(period < 3);
+    }
+
+    assertThat(changesIn(12, 2, 1_000)).isOne();
+  }
+
+  @Test
   void workReturnsOnceTheRateHasFallen() {
     changesIn(10, 20, 1_000);
 
