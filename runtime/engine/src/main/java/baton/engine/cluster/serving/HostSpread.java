@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
  *
  * <p>Work that is spread thinly takes up to three times as long, so its load only suggests that it
  * would fit the near hosts again, and they must be tried. The objects take seconds to move, so a
- * try is judged by the near hosts' own load. After one that soon failed, the next waits until the
- * load has clearly fallen, and so a steady load never goes to and fro.
+ * try is judged by the near hosts' own load. Each one that soon overloads them puts the next off
+ * for longer.
  */
 final class HostSpread {
   /** A member reports the load of its hosts this often, if that has changed. */
@@ -25,15 +25,16 @@ final class HostSpread {
 
   // In hundredths of what the near hosts can take.
   private static final int MAX_NEAR_PERCENT = 75;
-  private static final int SURELY_NEAR_PERCENT = 40;
   private static final int PERHAPS_NEAR_PERCENT = 200;
 
   /** Every change moves the busy objects, so it takes this many periods in a row. */
   private static final int PERIODS_TO_SPREAD = 4;
 
-  private static final int PERIODS_TO_RETURN = 12;
+  private static final int MIN_PERIODS_TO_RETURN = 12;
+  private static final int MAX_PERIODS_TO_RETURN = 1_000;
+  private static final int BACKOFF_FACTOR = 3;
 
-  /** A try that ends within this many periods has failed. */
+  /** A try that lasts this many periods has succeeded. */
   private static final int PERIODS_IN_A_TRY = 40;
 
   private final int[] loads;
@@ -42,12 +43,8 @@ final class HostSpread {
   private boolean hasBacklog;
   private int periodsAgainst;
 
-  /** How long the work was near, when it last was. */
-  private long nearPeriods;
-
-  // The most in one period since the work was spread.
-  private long peakPercent;
-  private long peakRequestCount;
+  private int periodsToReturn = MIN_PERIODS_TO_RETURN;
+  private int periodsLeftInTry;
 
   HostSpread(int workerCount, List<Integer> nearWorkers) {
     loads = new int[workerCount];
@@ -66,28 +63,25 @@ final class HostSpread {
     return isNear;
   }
 
-  /** Ends a period that had so many requests, and returns whether {@link #isNear} has changed. */
-  boolean endPeriod(long requestCount) {
-    long percent = percentOf(Arrays.stream(loads));
-    long nearPercent = percentOf(nearWorkers.stream().mapToInt(worker -> loads[worker]));
-    peakPercent = isNear ? percent : Math.max(peakPercent, percent);
-    peakRequestCount = isNear ? requestCount : Math.max(peakRequestCount, requestCount);
-    boolean hasFallen = 2 * percent <= peakPercent || 3 * requestCount <= 2 * peakRequestCount;
-    nearPeriods += isNear ? 1 : 0;
-    boolean isWorthATry = hasFallen || nearPeriods > PERIODS_IN_A_TRY;
-    boolean fitsNear =
-        isNear
-            ? nearPercent <= MAX_NEAR_PERCENT && percent <= PERHAPS_NEAR_PERCENT
-            : percent <= (isWorthATry ? PERHAPS_NEAR_PERCENT : SURELY_NEAR_PERCENT);
-    fitsNear &= !hasBacklog;
+  /** Returns whether {@link #isNear} has changed. */
+  boolean endPeriod() {
+    boolean mightFit = percentOf(Arrays.stream(loads)) <= PERHAPS_NEAR_PERCENT;
+    boolean isOverloaded =
+        isNear && percentOf(nearWorkers.stream().mapToInt(each -> loads[each])) > MAX_NEAR_PERCENT;
+    boolean fitsNear = mightFit && !isOverloaded && !hasBacklog;
     hasBacklog = false;
+    if (isNear && periodsLeftInTry > 0 && --periodsLeftInTry == 0) {
+      periodsToReturn = MIN_PERIODS_TO_RETURN;
+    }
     periodsAgainst = fitsNear == isNear ? 0 : periodsAgainst + 1;
-    if (periodsAgainst < (isNear ? PERIODS_TO_SPREAD : PERIODS_TO_RETURN)) {
+    if (periodsAgainst < (isNear ? PERIODS_TO_SPREAD : periodsToReturn)) {
       return false;
+    } else if (isOverloaded && periodsLeftInTry > 0) {
+      periodsToReturn = Math.min(MAX_PERIODS_TO_RETURN, BACKOFF_FACTOR * periodsToReturn);
     }
     isNear = fitsNear;
     periodsAgainst = 0;
-    nearPeriods = isNear ? 0 : nearPeriods;
+    periodsLeftInTry = isNear ? PERIODS_IN_A_TRY : 0;
     return true;
   }
 

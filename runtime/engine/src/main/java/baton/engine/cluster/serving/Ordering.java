@@ -57,6 +57,9 @@ import java.util.stream.IntStream;
  * positions still close, at the latest when a deadline or a lease ends, so the snapshot can finish.
  */
 public final class Ordering {
+  private static final long STALLED_CUT_MILLIS = 50;
+  private static final long STALLED_CUT_FACTOR = 4;
+
   private final SchedulerContext context;
   private final BatchSettings settings;
   private final WorkerClock clock;
@@ -113,6 +116,7 @@ public final class Ordering {
   private Consumer<CutPoint> awaitingCut;
 
   private long cutPosition;
+  private long cutAt;
   private long cutNumber;
   private long snapshotPosition;
 
@@ -124,7 +128,6 @@ public final class Ordering {
   private long placedCount;
   private long cutCount;
   private long snapshotCount;
-  private long countAtSpreadPeriod;
   private final Map<Long, Long> sizesOfOpenBatches = new HashMap<>();
 
   /** The workers that have no room for more changes until their disks have caught up. */
@@ -360,6 +363,7 @@ public final class Ordering {
       callback.accept(reached);
     } else {
       cutPosition = sequencer.cut();
+      cutAt = clock.now();
       awaitingCut = callback;
       sendOutput();
       noteIfCutIsReached();
@@ -452,11 +456,10 @@ public final class Ordering {
   }
 
   private void judgeSpread() {
-    if (spread.endPeriod(placedCount - countAtSpreadPeriod)) {
+    if (spread.endPeriod()) {
       context.telemetry().count("host_spread_changes", 1);
       tellOfHosts();
     }
-    countAtSpreadPeriod = placedCount;
   }
 
   private void tellOfHosts() {
@@ -539,7 +542,7 @@ public final class Ordering {
             || needsCut
             || !fullWorkers.isEmpty()
             || manifests.tailBudget().isSpent()
-            || placedCount - snapshotCount >= settings.maxUnsnapshotted();
+            || placedCount - snapshotCount >= maxUnsnapshotted();
     if (sequencer == null || !sequencer.hasSeals() || (isPaused && sequencer.allowsCut())) {
       return;
     }
@@ -552,6 +555,15 @@ public final class Ordering {
         new IdRules(horizon.advance(timeMillis, clock.realMillis()), settings.datedIdsOnly()),
         manifests.clockPosition());
     sendOutput();
+  }
+
+  /**
+   * A cut waits for the positions before it, and an overdue request may keep one until a request
+   * that has none yet has run. So a cut that stalls leaves room for more.
+   */
+  private long maxUnsnapshotted() {
+    boolean hasStalled = awaitingCut != null && clock.now() - cutAt >= STALLED_CUT_MILLIS;
+    return (hasStalled ? STALLED_CUT_FACTOR : 1L) * settings.maxUnsnapshotted();
   }
 
   void addCountersTo(Map<String, Long> totals) {

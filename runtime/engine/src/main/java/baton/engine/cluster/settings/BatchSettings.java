@@ -10,7 +10,7 @@ import baton.steps.Range;
  * When batches get positions, how they are logged, and which request IDs they accept.
  *
  * @param maxUnsnapshotted no batch gets positions while this many submissions are in no committed
- *     snapshot.
+ *     snapshot, or four times as many while a snapshot waits for an open position.
  * @param maxInlineBytes a batch of at most this size is logged in its manifest, with one append
  *     instead of two.
  * @param maxManifestInputBytes the leader appends the small batches that exceed this in a manifest.

@@ -14,25 +14,33 @@ class HostSpreadTest {
 
   @Test
   void workStaysNearWhileItFitsAndThroughOneBusyPeriod() {
-    assertThat(changesIn(100, 5, 1_000) + changesIn(1, 10, 1_000) + changesIn(100, 5, 1_000))
-        .isZero();
+    assertThat(changesIn(100, 5) + changesIn(1, 10) + changesIn(100, 5)).isZero();
     assertThat(spread.isNear()).isTrue();
   }
 
   @Test
-  void aSteadyLoadThatDidNotFitStaysSpread() {
-    assertThat(changesIn(4, 8, 1_000)).isOne();
+  void aSteadyLoadThatDoesNotFitIsTriedEverMoreRarely() {
+    assertThat(changesIn(240, 9)).as("the first minute has three tries").isEqualTo(7);
+    assertThat(changesIn(240, 9)).isLessThanOrEqualTo(2);
+    changesIn(2_000, 9);
 
-    assertThat(changesIn(1_000, 6, 1_000)).isZero();
-    assertThat(spread.isNear()).isFalse();
+    assertThat(changesIn(2_000, 9)).isBetween(2, 4);
+  }
+
+  @Test
+  void aTryThatFailedWhileTheCodeWasColdIsMadeAgain() {
+    assertThat(changesIn(20, 9)).isEqualTo(3);
+
+    assertThat(changesIn(36, 5) + changesIn(1_000, 5)).isOne();
+    assertThat(spread.isNear()).isTrue();
   }
 
   @Test
   void workThatHasLongFittedReturnsAfterABusySecond() {
-    changesIn(100, 5, 1_000);
-    assertThat(changesIn(4, 8, 1_000)).isOne();
+    changesIn(100, 5);
+    assertThat(changesIn(4, 8)).isOne();
 
-    assertThat(changesIn(12, 10, 1_000)).isOne();
+    assertThat(changesIn(12, 10)).isOne();
     assertThat(spread.isNear()).isTrue();
   }
 
@@ -40,55 +48,47 @@ class HostSpreadTest {
   void workIsSpreadForAsLongAsOneHostHasABacklog() {
     for (int period = 0; period < 100; period++) {
       spread.heardOfBacklog();
-      changesIn(1, 2, 1_000);
+      changesIn(1, 2);
       assertThat(spread.isNear()).isEqualTo(period < 3);
     }
 
-    assertThat(changesIn(12, 2, 1_000)).isOne();
-  }
-
-  @Test
-  void workReturnsOnceTheRateHasFallen() {
-    changesIn(10, 20, 1_000);
-
-    assertThat(changesIn(20, 15, 500)).isEqualTo(2);
-    assertThat(changesIn(1_000, 15, 500)).as("it did not fit, and is not tried again").isZero();
+    assertThat(changesIn(12, 2)).isOne();
   }
 
   @Test
   void workReturnsOnceItsRequestsAreCheaper() {
-    changesIn(10, 100, 100);
+    changesIn(10, 100);
 
-    assertThat(changesIn(12, 15, 1_000)).isOne();
+    assertThat(changesIn(12, 15)).isOne();
     assertThat(spread.isNear()).isTrue();
   }
 
   @Test
   void workThatCannotFitIsNotTriedHoweverItFalls() {
-    changesIn(10, 100, 1_000);
+    changesIn(10, 100);
 
-    assertThat(changesIn(1_000, 30, 100)).isZero();
+    assertThat(changesIn(1_000, 30)).isZero();
   }
 
   @Test
   void workThatIsStillOnItsWayBackIsNotSpreadAgain() {
     loadFirst(WORKERS, 9);
 
-    assertThat(IntStream.range(0, 20)).noneMatch(_ -> spread.endPeriod(1_000));
+    assertThat(IntStream.range(0, 20)).noneMatch(_ -> spread.endPeriod());
   }
 
   @Test
   void workThatAFailoverFindsOnAllHostsStaysThereIfItCannotFit() {
     loadFirst(WORKERS, 30);
 
-    assertThat(IntStream.range(0, 4).filter(_ -> spread.endPeriod(1_000)).count()).isOne();
+    assertThat(IntStream.range(0, 4).filter(_ -> spread.endPeriod()).count()).isOne();
   }
 
-  private int changesIn(int periodCount, int fullHostCount, long requestCount) {
+  private int changesIn(int periodCount, int fullHostCount) {
     int changeCount = 0;
     for (int period = 0; period < periodCount; period++) {
       loadFirst(spread.isNear() ? NEAR : WORKERS, fullHostCount);
-      changeCount += spread.endPeriod(requestCount) ? 1 : 0;
+      changeCount += spread.endPeriod() ? 1 : 0;
     }
     return changeCount;
   }

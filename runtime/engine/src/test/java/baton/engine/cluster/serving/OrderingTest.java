@@ -36,8 +36,16 @@ import org.junit.jupiter.api.Test;
 class OrderingTest {
   private static final long LEAD = 1_000_000;
 
+  private long nowNanos;
   private final Platform zeros =
-      always(Platform.class, name -> name.equals("logMillis") ? OptionalLong.empty() : 0L);
+      always(
+          Platform.class,
+          name ->
+              name.equals("logMillis")
+                  ? OptionalLong.empty()
+                  : name.equals("monotonicNanos") ? this.nowNanos : 0L);
+  private final WorkerClock clock = new WorkerClock(zeros);
+  private final Telemetry telemetry = new Telemetry(zeros, Long.MAX_VALUE);
   private final MemberChannel channel =
       always(
           MemberChannel.class,
@@ -86,6 +94,28 @@ class OrderingTest {
     assertThat(ordering.progress().needsCut()).isTrue();
   }
 
+  @Test
+  void aCutThatStallsOnAnOpenPositionLetsSomeMoreRequestsBePlaced() {
+    seal(200, 0);
+    ordering.cut(1, _ -> {});
+    seal(599, 0);
+    assertThat(placedCount()).isEqualTo(200);
+
+    for (int tick = 0; tick < 10; tick++) {
+      nowNanos += 10_000_000;
+      clock.tick();
+    }
+    seal(1, 0);
+    assertThat(placedCount()).isEqualTo(800);
+
+    seal(1, 0);
+    assertThat(placedCount()).isEqualTo(800);
+  }
+
+  private long placedCount() {
+    return telemetry.counters().get("positions_opened");
+  }
+
   private void skipAndPlace(int requestCount) {
     seal(1, LEAD);
     assertThat(ordering.progress().allowsCut()).isFalse();
@@ -102,8 +132,6 @@ class OrderingTest {
   }
 
   private Ordering newOrdering() {
-    WorkerClock clock = new WorkerClock(zeros);
-    Telemetry telemetry = new Telemetry(zeros, Long.MAX_VALUE);
     Program noClasses = always(Program.class, _ -> List.of());
     Ordering leader =
         new Ordering(
