@@ -134,6 +134,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A stored object changed under past orders](edits-5-kotlin-object-changes.md)
 - [A new property lost its initialiser](edits-6-kotlin-initialiser-is-skipped.md)
 - [Stored lambdas changed places](edits-7-kotlin-lambdas-change-places.md)
+- [A snapshot and an overdue request waited for each other](a-stalled-cut-stopped-all-positions.md)
 - [Retries alone kept a cluster waiting for snapshots](empty-batches-waited-for-snapshots.md)
 - [Unchanged arguments were refused](exact-1-2-unchanged-arguments-were-refused.md)
 - [A property's accessors still took unsigned numbers for signed](exact-4-unsigned-properties.md)
