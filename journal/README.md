@@ -141,10 +141,10 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [562. Patience with a silent log node](562-patience-with-a-silent-log-node.md)
 - [570. Power losses on separate machines](570-power-losses-on-separate-machines.md)
 - [571. 128 machines](571-128-machines.md)
-| 650 | [Where the time goes on 128 machines](650-where-the-time-goes-on-128-machines.md) |
-| 651 | [Links take turns](651-links-take-turns.md) |
-| 652 | [Hosts near the leader](652-hosts-near-the-leader.md) |
-| 653 | [Parts, and the driver's tunnel](653-parts-and-the-drivers-tunnel.md) |
+- [650. Where the time goes on 128 machines](650-where-the-time-goes-on-128-machines.md)
+- [651. Links take turns](651-links-take-turns.md)
+- [652. Hosts near the leader](652-hosts-near-the-leader.md)
+- [653. Parts, and the driver's tunnel](653-parts-and-the-drivers-tunnel.md)
 - [572. The release on sixteen machines](572-the-release-on-sixteen-machines.md)
 - [610. Whose bucket it is](610-whose-bucket.md)
 - [705. A reboot is an image](705-a-reboot-is-an-image.md)
