@@ -42,3 +42,4 @@ hardware and the command. Runs that failed or were overtaken are kept, since the
 | [first-fixes-0.4.1.md](first-fixes-0.4.1.md) | the first fixes for 0.4.1, their independent tests, their formats, and [their cost](cost-of-first-fixes-0.4.1.md) | [the changelog](../../CHANGELOG.md) |
 | [second-readings-0.4.1.md](second-readings-0.4.1.md) | a reading of nine tests that the first fixes had changed or left weak | [the first fixes](first-fixes-0.4.1.md) |
 | [test-of-the-shop.md](test-of-the-shop.md) | a bike hire that was built from the manual, and its test under faults | [the journal](../../journal/541-real-providers.md) |
+| [speed-0.4.1.md](speed-0.4.1.md) | the work on speed for 0.4.1, the fixes beside it, and their independent tests | [the journal](../650-where-the-time-goes-on-128-machines.md) |

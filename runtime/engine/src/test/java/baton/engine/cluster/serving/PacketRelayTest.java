@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PacketRelayTest {
@@ -72,10 +73,10 @@ class PacketRelayTest {
   private long sentBytes;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, NO_HUBS})
-  void aPacketForAllReachesEachOtherWorkerOnce(int maxWithoutHubs) {
+  @CsvSource({"1, true", "100, true", "100, false"})
+  void aPacketForAllReachesEachOtherWorkerOnce(int maxWithoutHubs, boolean sparesLeadersRow) {
     for (int count = 1; count <= 50; count++) {
-      form(count, maxWithoutHubs);
+      form(count, new PacketRoutes(count, maxWithoutHubs, sparesLeadersRow));
       nodes.forEach(node -> node.relay.sendToOthers(URGENT));
       settle();
 
@@ -87,10 +88,10 @@ class PacketRelayTest {
 
   /** Each worker sends a barrier whose epoch names it, and one that can be added to all others. */
   @ParameterizedTest
-  @ValueSource(ints = {1, NO_HUBS})
-  void everyBarrierIsCountedOnceAndOvertakesNothing(int maxWithoutHubs) {
+  @CsvSource({"1, true", "100, true", "100, false"})
+  void everyBarrierIsCountedOnceAndOvertakesNothing(int maxWithoutHubs, boolean sparesLeadersRow) {
     for (int count = 1; count <= 50; count++) {
-      form(count, maxWithoutHubs);
+      form(count, new PacketRoutes(count, maxWithoutHubs, sparesLeadersRow));
       for (int worker = 0; worker < count; worker++) {
         PacketRelay relay = nodes.get(worker).relay;
         othersThan(worker).forEach(to -> relay.send(to, random.nextInt(8) == 0 ? URGENT : PLAIN));
@@ -174,12 +175,31 @@ class PacketRelayTest {
     assertThat(dueNanos).isEqualTo(1_000 * PRICE_NANOS);
   }
 
+  @Test
+  void anUrgentBundleLeavesEarlyButTakesFromTheSameBudget() {
+    form(3, NO_HUBS);
+    PacketRelay relay = nodes.getFirst().relay;
+    long priceNanos = TurnPacer.MAX_SAVED_NANOS + 10;
+    relay.send(1, URGENT);
+    relay.send(2, PLAIN);
+    relay.flushUrgent(0, priceNanos);
+    relay.send(1, URGENT);
+    relay.flushUrgent(9, priceNanos);
+
+    assertThat(relay.flush(9, priceNanos)).isEqualTo(10);
+    assertThat(bundlesAt(1)).isOne();
+    assertThat(relay.sentCount()).isOne();
+  }
+
   private int bundlesAt(int worker) {
     return nodes.get(worker).bundlesByNeighbour.get(0).size();
   }
 
   private void form(int count, int maxWithoutHubs) {
-    PacketRoutes routes = new PacketRoutes(count, maxWithoutHubs, true);
+    form(count, new PacketRoutes(count, maxWithoutHubs, true));
+  }
+
+  private void form(int count, PacketRoutes routes) {
     nodes = IntStream.range(0, count).mapToObj(self -> new Node(self, count, routes)).toList();
   }
 

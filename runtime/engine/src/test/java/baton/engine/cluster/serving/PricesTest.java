@@ -69,8 +69,9 @@ class PricesTest {
     assertThat(afterAPeriod(100)).isGreaterThan(MAX_NANOS);
     assertThat(price.turnNanos()).isEqualTo(6_000_000);
 
-    nowNanos += 2 * Prices.BACKLOG_PERIOD_NANOS;
-    idleNanos += 2 * Prices.BACKLOG_PERIOD_NANOS;
+    nowNanos += 2 * Prices.BACKLOG_PERIOD_NANOS - 3 * Prices.PERIOD_NANOS;
+    idleNanos += 2 * Prices.BACKLOG_PERIOD_NANOS - 3 * Prices.PERIOD_NANOS;
+    assertThat(afterAPeriod(100)).isGreaterThan(MAX_NANOS);
     assertThat(afterAPeriod(100)).isEqualTo(20_000);
   }
 
