@@ -16,7 +16,7 @@ This covers the commits after 24bd0272. Models wrote the changes and the tests.
 | more snapshots in a large cluster, an even share for each origin, and a slow leader's handover | [690](../690-a-failover-in-a-large-cluster.md), [691](../691-origins-share-one-queue.md), [692](../692-a-slow-leader.md) |
 | chains that disputed their objects | [710](../710-disputed-cohorts.md) |
 
-Sixteen machines were not run. A slow leader's handover has been seen only in the simulator. The heuristics grew by the spread of hosts, that handover, a log node's starvation, and two rules for chains.
+[A timing of one host](one-host-0.4.1.md) was spoilt by other tenants. Sixteen machines, the mixes and the profiles were not run. A slow leader's handover has been seen only in the simulator. The heuristics grew by the spread of hosts, that handover, a log node's starvation, and two rules for chains.
 
 ## Losses and wrong answers
 
