@@ -73,3 +73,19 @@ It is too early and too short for the rules of an opening.
 | 1 | bec99a1b | 4 | 199,222 | 510/1352/1630 | 455/1278/1516 | 107.6 (13.7) | 507,900 | 0 |
 | 1 | 988b5f60 | **never** | **17,292** | for ever | for ever | 829.2 (63.3) | 6,700 | 1,737,218 |
 | 2 | bec99a1b | 2 | 200,189 | 40.7/655/782 | 36.4/602/729 | 106.1 (13.5) | 237,100 | 0 |
+
+## One later run, on another host
+
+To look for that regression, b5458499 then ran once on an idle host of 32 cores, with no old commit beside it. It did not collapse, and its audit passed.
+
+```sh
+bin/baton bench --workers 10 --scale 0.03 --bulk 100 --in-flight 100000 --warmup 20 --rate 213000,100,520000 --seconds 8,3,5
+```
+
+| offered | sold a second | hot | cold | µs |
+| --- | --- | --- | --- | --- |
+| 213,000 | 202,033 | 24.7/89.6/110.1 | 22.4/75.8/97.3 | 92.7 (9.6) |
+| 100 | 93 | 5.3/24.7/24.7 | 7.6/39.4/62.2 | |
+| 520,000 | 346,018 | | | 68.2 (5.5) |
+
+So the targets of a p99 of 40 ms and a peak of 450,000 are missed. [Pages 660](../660-what-a-host-still-spends.md) and [670](../670-the-wait-outside-the-engine.md) say what stands in the way.
