@@ -39,6 +39,8 @@ A near host's thread is 40% busy at 10,000 requests a second, 46% at 20,000, and
 | Also spread while any host has a backlog | A try failed in the warm-up, while the code was cold, and there was no other |
 | **Try again after 3 s, and three times as long after each try that overloaded them** | The last run stayed near for its minute, spread at the peak, and is the only one of this rule |
 
+A load that is under 40% of what the near hosts hold does not wait for that backoff. That came after the last run, when `NearHostsTest` failed without it.
+
 ## What it costs
 
 - A cluster whose steady load is too much for its near hosts, but under twice what they hold, tries them three times in its first minute, and in the end every four minutes. Each try moves the busy objects twice. With 25 to 80 workers the main job may be such a load. **We did not time that.**

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * <p>Work that is spread thinly takes up to three times as long, so its load only suggests that it
  * would fit the near hosts again, and they must be tried. The objects take seconds to move, so a
  * try is judged by the near hosts' own load. Each one that soon overloads them puts the next off
- * for longer.
+ * for longer, unless the load becomes so light that it must fit.
  */
 final class HostSpread {
   /** A member reports the load of its hosts this often, if that has changed. */
@@ -25,6 +25,7 @@ final class HostSpread {
 
   // In hundredths of what the near hosts can take.
   private static final int MAX_NEAR_PERCENT = 75;
+  private static final int SURELY_NEAR_PERCENT = 40;
   private static final int PERHAPS_NEAR_PERCENT = 200;
 
   /** Every change moves the busy objects, so it takes this many periods in a row. */
@@ -65,7 +66,9 @@ final class HostSpread {
 
   /** Returns whether {@link #isNear} has changed. */
   boolean endPeriod() {
-    boolean mightFit = percentOf(Arrays.stream(loads)) <= PERHAPS_NEAR_PERCENT;
+    long percent = percentOf(Arrays.stream(loads));
+    boolean mightFit = percent <= PERHAPS_NEAR_PERCENT;
+    int periodsToTry = percent <= SURELY_NEAR_PERCENT ? MIN_PERIODS_TO_RETURN : periodsToReturn;
     boolean isOverloaded =
         isNear && percentOf(nearWorkers.stream().mapToInt(each -> loads[each])) > MAX_NEAR_PERCENT;
     boolean fitsNear = mightFit && !isOverloaded && !hasBacklog;
@@ -74,7 +77,7 @@ final class HostSpread {
       periodsToReturn = MIN_PERIODS_TO_RETURN;
     }
     periodsAgainst = fitsNear == isNear ? 0 : periodsAgainst + 1;
-    if (periodsAgainst < (isNear ? PERIODS_TO_SPREAD : periodsToReturn)) {
+    if (periodsAgainst < (isNear ? PERIODS_TO_SPREAD : periodsToTry)) {
       return false;
     } else if (isOverloaded && periodsLeftInTry > 0) {
       periodsToReturn = Math.min(MAX_PERIODS_TO_RETURN, BACKOFF_FACTOR * periodsToReturn);
